@@ -14,6 +14,6 @@ If no majority is found, a node follows a peer whose agreed time is later, since
 
 **Cost.** A new leader's first turn waits for a round trip to its nearest peer, or for up to four seconds if none answers. A lone node takes no turn for up to 30 s after a sleep.
 
-**Left.** A machine that nobody replaces as leader, and whose clocks both stood still, goes by a stale time until its next round.
+**Left.** A machine that nobody replaces as leader, and whose clocks both stood still, goes by a stale time until its next round. Its keys and sessions are [safe](bug-wrong-clock-expired-keys.md).
 
 **Test.** `ClocksTest`. The script that first showed it now waits 45 s for an answer, not 20.

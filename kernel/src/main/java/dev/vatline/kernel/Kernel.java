@@ -28,6 +28,12 @@ public interface Kernel {
     void setTime(long wallMillis, long steadyMillis);
 
     /**
+     * As {@link #setTime}, where up to {@code leapMillis} of the time since the last call, or since the last commit, may not
+     * really have passed. That much does not count toward the life of a key or a session.
+     */
+    void leapTo(long wallMillis, long steadyMillis, long leapMillis);
+
+    /**
      * Takes a packet that another kernel put out.
      *
      * @throws dev.vatline.base.MalformedException and nothing has changed

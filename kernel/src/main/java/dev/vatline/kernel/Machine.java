@@ -89,6 +89,15 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public void leapTo(long wallMillis, long steadyMillis, long leapMillis) {
+        long beforeMillis = store.timeMillis();
+        setTime(wallMillis, steadyMillis);
+        if (!store.isNew()) {
+            alarms.leaps.addFrom(Math.max(beforeMillis, store.timeMillis() - leapMillis));
+        }
+    }
+
+    @Override
     public void receive(int peer, byte[] packet) {
         take(peer, packet, true);
     }
@@ -196,6 +205,7 @@ final class Machine implements Kernel {
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
         hosting.seal();
+        alarms.leaps.seal();
         store.flush();
         lazySealMillis = NEVER;
         workNanos += pressure.nanos() - startNanos;

@@ -124,7 +124,14 @@ class FormatsTest {
                 new MoveFrame.Copied(VAT, rows),
                 new MoveFrame.Queued(new byte[] {9}, told),
                 new MoveFrame.Answered(TICKET, ANSWER),
-                new MoveFrame.Cut(VAT, 10, rows));
+                new MoveFrame.Cut(VAT, 10, rows, "version"));
+    }
+
+    @Test
+    void aCutThatWasSavedWithNoVersionIsRead() {
+        byte[] saved = new Encoder().tag(10).name(VAT).number(10).number(0).finish();
+
+        assertThat(Decoder.whole(saved, MoveFrame::readFields)).isEqualTo(new MoveFrame.Cut(VAT, 10, List.of(), ""));
     }
 
     @Test

@@ -61,7 +61,7 @@ public sealed interface MoveFrame extends Frame
 
     /** What a {@link Signal} says. */
     enum Step {
-        /** To the target: make room for this vat. */
+        /** To the target: make room for this vat. The number is the vat's time. */
         OFFER,
         /** To the source: rows of an earlier move are still here. */
         REFUSED,
@@ -74,7 +74,11 @@ public sealed interface MoveFrame extends Frame
         /** To the source: the birth kernel knows the new home. */
         RECORDED,
         /** To the target: all that the vat sent from the source has passed. */
-        SETTLED
+        SETTLED,
+        /** To the source, before the answer to its offer: the number is the target's time. */
+        TIME,
+        /** To the source, which must give up: the number is how far, at least, the target's time is behind the vat's. */
+        BEHIND
     }
 
     /** One of a vat's stored rows, or its deletion. */
@@ -101,8 +105,8 @@ public sealed interface MoveFrame extends Frame
     /** The answer that a promise in a {@link Queued} frame already had. */
     record Answered(long ticket, Answer answer) implements MoveFrame {}
 
-    /** The last rows. The target runs the vat from here on, at no earlier time than this. */
-    record Cut(long vat, long timeMillis, List<CopiedRow> rows) implements MoveFrame {}
+    /** The last rows. The target runs the vat from here on, at no earlier time than this, and with no earlier version of its program. */
+    record Cut(long vat, long timeMillis, List<CopiedRow> rows, String version) implements MoveFrame {}
 
     /** A frame without its detour. */
     static Frame inside(Frame frame) {
@@ -174,7 +178,12 @@ public sealed interface MoveFrame extends Frame
             case Answered it -> it.answer.writeFields(out.tag(9).name(it.ticket));
             case MergeFrame it -> it.writeMergeFields(out.tag(12));
             case Undone it -> out.tag(11).name(it.vat).name(it.call).optional(it.row, (bytes, to) -> to.bytes(bytes));
-            case Cut it -> out.tag(10).name(it.vat).number(it.timeMillis).list(it.rows, CopiedRow::write);
+            case Cut it ->
+                out.tag(13)
+                        .name(it.vat)
+                        .number(it.timeMillis)
+                        .list(it.rows, CopiedRow::write)
+                        .text(it.version);
         }
     }
 
@@ -203,7 +212,8 @@ public sealed interface MoveFrame extends Frame
                 new Signal(in.choice(Step.values()), in.name(), in.name(), in.below(Names.MAX_KERNELS), in.amount());
             case 8 -> new Copied(in.name(), in.list(CopiedRow::read));
             case 9 -> new Answered(in.name(), Answer.readFields(in));
-            case 10 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read));
+            // Format 2 may have saved one that has no version.
+            case 10, 13 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read), tag == 13 ? in.text() : "");
             case 11 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
             case 12 -> MergeFrame.readMergeFields(in);
             default -> throw Decoder.unknown("frame of a move", tag);

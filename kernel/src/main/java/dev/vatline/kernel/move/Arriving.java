@@ -53,13 +53,18 @@ public final class Arriving {
     /** An offer may be that of a move which was given up long ago. Its cancellation then follows it. */
     void offered(MoveFrame.Signal offer, boolean isClosed) {
         MoveIn move = new MoveIn(offer.vat(), offer.move(), offer.kernel());
-        if (isClosed
+        // However long a frame has taken, a time in it that is still to come shows that its sender is ahead.
+        long behindMillis = offer.number() - store.timeMillis();
+        if (behindMillis > Leaving.MOST_SKEW_MILLIS) {
+            signal(move.source, Step.BEHIND, move, behindMillis);
+        } else if (isClosed
                 || moves.arriving.has(move.vat)
                 || moves.leaving.has(move.vat)
                 || protocol.homes.isHere(move.vat)) {
             signal(move.source, Step.REFUSED, move, 0);
         } else {
             moves.arriving.add(move.vat, move);
+            signal(move.source, Step.TIME, move, store.timeMillis());
             signal(move.source, Step.COPIED, move, 0);
         }
     }
@@ -94,7 +99,7 @@ public final class Arriving {
         MoveIn move = write(cut.vat(), cut.rows());
         move.phase = Phase.SETTLING;
         // Ids from two kernels have no order, so the times of its timers and failures must tell which came first.
-        protocol.homes.arrive(move.vat, move.objects, cut.timeMillis() + 1);
+        protocol.homes.arrive(move.vat, move.objects, cut.timeMillis() + 1, cut.version());
         Vat vat = vats.edit(move.vat);
         vat.isScheduled = false;
         vats.wake(vat);

@@ -14,6 +14,7 @@ import dev.vatline.kernel.vat.HeldTurns;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.MoveOut.Phase;
 import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** The source's side of a move: it takes each through its {@linkplain Phase phases}. */
 public final class Leaving {
@@ -29,6 +31,12 @@ public final class Leaving {
 
     /** A move is also given up if this much waits to be sent, as when the vat writes faster than the link carries. */
     private static final long MOST_UNCONFIRMED_BYTES = 256 << 20;
+
+    /** Between kernels whose times differ by more, a vat's timers would fire early, or its time would stand still. */
+    static final long MOST_SKEW_MILLIS = 3_000;
+
+    /** A vat that writes so much that a window is always under way is stopped all the same, this long after its copy is whole. */
+    private static final long CATCH_UP_MILLIS = 5_000;
 
     private static final int MOST_DEPARTURES = 1000;
     private static final int WINDOW_PAGES = 64;
@@ -46,6 +54,10 @@ public final class Leaving {
     private final RowShipping shipping;
     private final Protocol protocol;
     private final Map<Long, Times> times = new HashMap<>();
+
+    /** When the target of each move was first known to have all but the latest changes. */
+    private final Map<Long, Long> copiedMillis = new HashMap<>();
+
     private final List<VatMove> departures = new ArrayList<>();
     long nowMillis;
 
@@ -90,6 +102,8 @@ public final class Leaving {
             move.isRecorded = true;
             shipping.publish(move);
             protocol.places.settle(move.promise, Outcome.Data.NOTHING);
+        } else if (signal.step() == Step.TIME || signal.step() == Step.BEHIND) {
+            compareTimes(move, signal);
         } else if (signal.step() == Step.REFUSED) {
             move.phase = Phase.WAITING;
             times.put(move.vat, new Times(times(move).heardMillis, nowMillis + OFFER_AGAIN_MILLIS));
@@ -97,7 +111,25 @@ public final class Leaving {
             move.phase = Phase.COPYING;
             move.confirmedBytes = Math.max(move.confirmedBytes, signal.number());
             times.put(move.vat, new Times(nowMillis, nowMillis));
+            if (isCopied(move)) {
+                copiedMillis.putIfAbsent(move.vat, nowMillis);
+            }
         }
+    }
+
+    private void compareTimes(MoveOut move, MoveFrame.Signal signal) {
+        boolean isBehind = signal.step() == Step.BEHIND;
+        long skewMillis = isBehind ? signal.number() : signal.number() - timeOf(move);
+        if (skewMillis > MOST_SKEW_MILLIS && move.canBeGivenUp()) {
+            giveUp(
+                    move,
+                    "the time of kernel %d is %d s %s its own, which would upset its timers"
+                            .formatted(move.target, skewMillis / 1000, isBehind ? "behind" : "ahead of"));
+        }
+    }
+
+    private long timeOf(MoveOut move) {
+        return protocol.homes.timeOf(move.vat, store.timeMillis());
     }
 
     /** When a move next has a step to take, other than a page, by the steady clock. */
@@ -109,7 +141,7 @@ public final class Leaving {
         return switch (move.phase) {
             case WAITING -> moves.arriving.has(move.vat) ? patienceMillis : times(move).offerMillis;
             case OFFERED -> patienceMillis;
-            case COPYING -> isReadyToStop(move) ? nowMillis : patienceMillis;
+            case COPYING -> isReadyToStop(move) ? nowMillis : Math.min(patienceMillis, lastStopMillis(move));
             case STOPPED -> nowMillis;
             case CLEARING -> Long.MAX_VALUE;
             case SETTLING -> isSettled(move) ? nowMillis : Long.MAX_VALUE;
@@ -118,7 +150,9 @@ public final class Leaving {
 
     boolean wantsPage(MoveOut move) {
         return move.phase == Phase.CLEARING
-                || (move.phase == Phase.COPYING && !hasWalked(move) && isWithinWindow(move));
+                || (move.phase == Phase.COPYING
+                        && !hasWalked(move)
+                        && (isWithinWindow(move) || move.confirmedBytes >= move.walkedBytes));
     }
 
     /** Takes any step that is due. It may send frames to this kernel. */
@@ -139,6 +173,8 @@ public final class Leaving {
                             : "kernel " + peeked.target + " does not answer");
         } else if (peeked.canBeGivenUp() && peeked.sentBytes - peeked.confirmedBytes > MOST_UNCONFIRMED_BYTES) {
             giveUp(edit(peeked), "it writes faster than its rows can be copied");
+        } else if (peeked.phase == Phase.COPYING && nowMillis >= lastStopMillis(peeked) && !isReadyToStop(peeked)) {
+            giveUp(edit(peeked), "it could not be stopped, because some kernel does not answer");
         } else if (peeked.phase == Phase.COPYING && rows.changedValueBytes(peeked.vat) > Limits.PACKET_BYTES) {
             giveUp(edit(peeked), "one of its turns has touched more saved values than can be copied at once");
         } else if (dueMillis(peeked) <= nowMillis) {
@@ -146,7 +182,8 @@ public final class Leaving {
             switch (move.phase) {
                 case WAITING -> {
                     move.phase = Phase.OFFERED;
-                    signal(move, Step.OFFER);
+                    shipping.send(
+                            move, new MoveFrame.Signal(Step.OFFER, move.vat, move.id, store.kernel(), timeOf(move)));
                 }
                 case COPYING -> {
                     move.enter(Phase.STOPPED);
@@ -181,7 +218,8 @@ public final class Leaving {
     /** Copies or clears one page. The changes must have been sent. */
     void turnPage(MoveOut peeked) {
         MoveOut move = edit(peeked);
-        if (move.phase == Phase.COPYING && shipping.sendPage(move)) {
+        if (move.phase == Phase.COPYING) {
+            shipping.sendPage(move);
             move.walkedBytes = move.sentBytes;
         } else if (move.phase == Phase.CLEARING && rows.clear(move.vat, move.walk, true)) {
             move.enter(Phase.SETTLING);
@@ -189,12 +227,12 @@ public final class Leaving {
     }
 
     /** Gives the vat to its target if nothing waits for it here, and returns whether it did. The changes must have been sent. */
-    boolean cut(MoveOut peeked) {
+    boolean cut(MoveOut peeked, Function<Vat, String> versions) {
         if (peeked.phase != Phase.STOPPED || shipping.hasWaiting(peeked)) {
             return false;
         }
         MoveOut move = edit(peeked);
-        shipping.sendCut(move);
+        shipping.sendCut(move, versions.apply(vats.edit(move.vat)));
         protocol.homes.point(move.vat, move.target, move.last);
         move.unpassed = protocol.links.hurryUnpassed();
         move.enter(Phase.CLEARING);
@@ -212,10 +250,20 @@ public final class Leaving {
 
     /** The target has just answered, and has all but the latest changes. */
     private boolean isReadyToStop(MoveOut move) {
-        return hasWalked(move)
-                && move.confirmedBytes >= move.walkedBytes
-                && isWithinWindow(move)
-                && !protocol.seams.hasAnyWithoutObject();
+        boolean hasTriedToCatchUp =
+                times(move).heardMillis - copiedMillis.getOrDefault(move.vat, nowMillis) >= CATCH_UP_MILLIS;
+        return isCopied(move) && (isWithinWindow(move) || hasTriedToCatchUp) && !protocol.seams.hasAnyWithoutObject();
+    }
+
+    /** When a move whose copy is whole is given up, if its vat has not been stopped. */
+    private long lastStopMillis(MoveOut move) {
+        return isCopied(move)
+                ? copiedMillis.computeIfAbsent(move.vat, _ -> nowMillis) + PATIENCE_MILLIS
+                : Long.MAX_VALUE;
+    }
+
+    private static boolean isCopied(MoveOut move) {
+        return hasWalked(move) && move.confirmedBytes >= move.walkedBytes;
     }
 
     private boolean isWithinWindow(MoveOut move) {
@@ -253,6 +301,7 @@ public final class Leaving {
         signal(move, step);
         moves.leaving.remove(move.vat);
         times.remove(move.vat);
+        copiedMillis.remove(move.vat);
     }
 
     private void signal(MoveOut move, Step step) {

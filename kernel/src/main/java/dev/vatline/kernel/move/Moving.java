@@ -116,7 +116,7 @@ public final class Moving {
             if (leaving.wantsPage(move) && pagesOut.take(leaving.nowMillis, pressure)) {
                 leaving.turnPage(move);
             }
-            hasCut |= leaving.cut(move);
+            hasCut |= leaving.cut(move, _ -> "");
         }
         if (hasCut) {
             sendChanges();
@@ -149,7 +149,7 @@ public final class Moving {
                     case CANCEL -> arriving.cancelled(signal);
                     case ARRIVED -> arriving.record(signal);
                     case SETTLED -> arriving.settled(signal.vat());
-                    case REFUSED, COPIED, RECORDED -> leaving.hear(signal);
+                    case REFUSED, COPIED, RECORDED, TIME, BEHIND -> leaving.hear(signal);
                 }
             }
             default -> throw new IllegalArgumentException(frame + " is no step of a move");

@@ -61,11 +61,10 @@ public final class RowShipping {
         move.last = protocol.handover.send(move.target, move.last, frame);
     }
 
-    /** Sends the next page of saved rows, and returns whether that was the last. */
-    boolean sendPage(MoveOut move) {
-        boolean isDone = rows.walk(move.vat, VatRows.SAVED, move.walk, rows.pageBytes, key -> copy(move, key));
+    /** Sends the next page of saved rows. */
+    void sendPage(MoveOut move) {
+        rows.walk(move.vat, VatRows.SAVED, move.walk, rows.pageBytes, key -> copy(move, key));
         flush(move);
-        return isDone;
     }
 
     /**
@@ -104,7 +103,7 @@ public final class RowShipping {
     }
 
     /** Sends the last rows. All others must have gone, and the changes to them. */
-    void sendCut(MoveOut move) {
+    void sendCut(MoveOut move, String version) {
         for (long id : takeChains(move.vat)) {
             Continuation kept = continuations.peek(move.vat, id);
             if (kept != null) {
@@ -123,7 +122,7 @@ public final class RowShipping {
                     protocol.connections.handOver(move.vat, (int) connection)));
         }
         vats.remove(move.vat);
-        send(move, new MoveFrame.Cut(move.vat, protocol.homes.timeOf(move.vat, store.timeMillis()), last));
+        send(move, new MoveFrame.Cut(move.vat, protocol.homes.timeOf(move.vat, store.timeMillis()), last, version));
     }
 
     /** Tells every kernel that has ever sent to this one where the vat's first objects are. */

@@ -41,12 +41,18 @@ public final class Homes {
         boolean isSettled;
         long earliestMillis;
 
+        /** The version of its program that it came with, until this kernel is seen not to be behind that. */
+        String version = "";
+
         Whereabouts(int kernel) {
             this.kernel = kernel;
         }
 
         void write(Encoder out) {
             out.number(kernel).name(cut).number(objects).flag(isSettled).number(earliestMillis);
+            if (!version.isEmpty()) {
+                out.text(version);
+            }
         }
 
         static Whereabouts read(Decoder in) {
@@ -55,6 +61,7 @@ public final class Homes {
             row.objects = in.number();
             row.isSettled = in.flag();
             row.earliestMillis = in.number();
+            row.version = in.remaining() > 0 ? in.text() : "";
             return row;
         }
     }
@@ -109,8 +116,19 @@ public final class Homes {
         return row == null ? nowMillis : Math.max(nowMillis, row.earliestMillis);
     }
 
-    public void arrive(long vat, long objects, long earliestMillis) {
+    /** The version of its program that a vat ran before it moved here, or empty if that no longer matters. */
+    public String versionOf(long vat) {
+        Whereabouts row = vats.peek(vat, 0);
+        return row == null ? "" : row.version;
+    }
+
+    public void forgetVersion(long vat) {
+        Objects.requireNonNull(vats.edit(vat, 0)).version = "";
+    }
+
+    public void arrive(long vat, long objects, long earliestMillis, String version) {
         Whereabouts row = new Whereabouts(self);
+        row.version = version;
         row.objects = objects;
         row.earliestMillis = earliestMillis;
         vats.put(vat, 0, row);

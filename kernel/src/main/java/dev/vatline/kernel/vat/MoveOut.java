@@ -40,7 +40,7 @@ public final class MoveOut {
     public long sentBytes;
     public long confirmedBytes;
 
-    /** What had been sent when the walk through its saved rows ended. */
+    /** What had been sent with the last page of its saved rows so far. */
     public long walkedBytes;
 
     public boolean isRecorded;

@@ -184,6 +184,8 @@ public final class Parking {
         boolean isCallNext = parked == null ? stall.steps.isEmpty() : parked.isCall;
         if (parked != null && parked.decision == ParkedTurns.Decision.FAIL) {
             failParked(vat, stall, parked);
+        } else if (isCallNext && call != null && turns.tellsFirst(vat, call)) {
+            return true;
         } else if (isCallNext && call != null && !followsStalledStep(vat, call)) {
             runCall(vat, stall, call);
         } else if (parked != null && parked.isCall) {
@@ -255,9 +257,6 @@ public final class Parking {
     }
 
     private void runCall(Vat vat, Stall stall, Call call) {
-        if (turns.tellsFirst(vat, call)) {
-            return;
-        }
         if (!stall.isCallTried) {
             turns.admit(vat, call);
         }
@@ -334,11 +333,16 @@ public final class Parking {
         }
         if (Via.contains(call.via(), Via.PRUNED)) {
             // It may have come through any promise that has retired since it settled to the call's target.
-            Outcome target = new Outcome.Reference(call.target());
             return Arrays.stream(awaited.minors(vat.id, 0, Integer.MAX_VALUE))
-                    .anyMatch(promise -> target.equals(protocol.clists.outcome(vat.id, promise)));
+                    .anyMatch(promise -> leadsTo(vat, promise, call.target()));
         }
-        return Arrays.stream(call.via()).anyMatch(name -> awaited.peek(vat.id, name) != null);
+        return Arrays.stream(call.via())
+                .anyMatch(name -> awaited.peek(vat.id, name) != null && leadsTo(vat, name, call.target()));
+    }
+
+    /** Only such a promise wakes that stall when its steps have run. One that has broken has no resolution to come first. */
+    private boolean leadsTo(Vat vat, long promise, long object) {
+        return new Outcome.Reference(object).equals(protocol.clists.outcome(vat.id, promise));
     }
 
     private void pushStep(Vat vat, Stall stall, long id, Continuation step) {

@@ -11,10 +11,17 @@ public final class KernelClock {
     /** A machine that was suspended with both its clocks finds that out only from others, and may lead again before it asks. */
     private final long checkSinceMillis;
 
+    private long offsetMillis;
+
+    /** A single replica may start by its own machine's clock, as may the leader before it have done. */
+    private boolean doubtsOutage;
+
     public KernelClock(ClusterTime time, Loop loop) {
         this.time = time;
         this.loop = loop;
         checkSinceMillis = time.replicas() > 1 ? loop.elapsedMillis() : Long.MIN_VALUE;
+        doubtsOutage = time.replicas() == 1;
+        offsetMillis = time.offsetMillis();
     }
 
     public long nowMillis() {
@@ -27,6 +34,15 @@ public final class KernelClock {
     }
 
     public void tell(Kernel kernel) {
-        kernel.setTime(nowMillis(), loop.steadyMillis());
+        long nowMillis = nowMillis();
+        // In this order, no time that includes a step is told before that step has been noticed.
+        long stepMillis = time.offsetMillis() - offsetMillis;
+        offsetMillis += stepMillis;
+        if (doubtsOutage || stepMillis > ClusterTime.TOLERANCE_MILLIS) {
+            kernel.leapTo(nowMillis(), loop.steadyMillis(), doubtsOutage ? Long.MAX_VALUE : stepMillis);
+            doubtsOutage = false;
+        } else {
+            kernel.setTime(nowMillis, loop.steadyMillis());
+        }
     }
 }

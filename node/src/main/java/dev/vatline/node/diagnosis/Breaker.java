@@ -88,6 +88,9 @@ public final class Breaker {
         if (place.cause() == Names.NONE) {
             return atDecider(place.name());
         }
+        if (isOfDirectory(place.cause())) {
+            throw ofDirectory();
+        }
         if (Names.kind(place.cause()) == Names.Kind.RESOLVER || Names.kind(place.cause()) == Names.Kind.RECORD) {
             return order(kernel, new Breakage(Space.PLACES, place.name(), 0, place.name(), reason), null);
         }
@@ -109,6 +112,9 @@ public final class Breaker {
                 || call.space() == Space.PARKED) {
             throw underWay();
         }
+        if (Names.isHost(call.target())) {
+            throw ofDirectory();
+        }
         return order(kernel, new Breakage(call.space(), call.owner(), call.index(), name, reason), Words.of(call));
     }
 
@@ -123,6 +129,19 @@ public final class Breaker {
                 throw new IllegalStateException("kernel " + kernel
                         + " did not answer, so the promise may or may not be broken; `vatline why` shows which");
         };
+    }
+
+    /** Whether a place's cause is a host, a move that a host has started, or the resolver of a host's step. */
+    private boolean isOfDirectory(long cause) {
+        if (Names.kind(cause) != Names.Kind.RESOLVER) {
+            return Names.isHost(cause) || Names.isSystemVat(cause);
+        }
+        return locator.holders(cause).entries().stream()
+                .anyMatch(entry -> Names.isSystemVat(entry.fact().holder()));
+    }
+
+    private Declined ofDirectory() {
+        return declined("the directory decides it, and must learn its true outcome; `vatline why` shows what to mend");
     }
 
     private Declined shares(long other) {

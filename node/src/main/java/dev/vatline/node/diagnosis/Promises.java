@@ -119,7 +119,10 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
         return switch (Names.kind(place.cause())) {
             case RESOLVER -> "resolver " + Names.show(place.cause());
             case OBJECT, PROMISE -> "a call on " + Names.show(place.cause());
-            case RECORD -> place.cause() == Names.NONE ? "a tail call" : "room on a connection";
+            case RECORD ->
+                place.cause() == Names.NONE
+                        ? "a tail call"
+                        : Names.isSystemVat(place.cause()) ? "a vat's move" : "room on a connection";
         };
     }
 }

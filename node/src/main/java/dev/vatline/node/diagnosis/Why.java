@@ -218,7 +218,10 @@ public final class Why {
                         kernel,
                         name,
                         ageMillis,
-                        subject + " waits for room on a connection",
+                        subject
+                                + (Names.isSystemVat(cause)
+                                        ? " waits for a vat's move"
+                                        : " waits for room on a connection"),
                         () -> traffic.connections(cause, Fact.Flow::wantsRoom));
             case OBJECT, PROMISE ->
                 trail.add(Wait.Kind.RESULT, kernel, name, ageMillis, subject + " is the result of a call", () -> {

@@ -210,6 +210,48 @@ class ClocksTest {
         assertLastsItsTime(TWO_DAYS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 30", "3, 30", "3, -30"})
+    void aSingleReplicaThatStartsByAWrongClockKeepsItsKeysAndSessions(int nodes, int days) {
+        start(threeNodes().nodesPerRegion(nodes).replicas(1));
+        SimulatedClient absent = world.clientProcess(
+                "absent", "east", options -> options.named("absent").onKernel(0));
+        absent.client().kernel();
+        absent.crash();
+        Desk noter = client.await(client.lookup("desk", Desk.class));
+        world.settle();
+        long sessions = world.census().sessions();
+        outage(days > 0 ? Duration.ofMinutes(1) : TWO_DAYS);
+        world.node("east-0").setClockError(Duration.ofDays(days));
+        world.node("east-0").restart();
+        client.await(client.once("invoice-2", () -> noter.note("paid again")));
+        world.heal();
+        world.run(Duration.ofSeconds(45));
+
+        client.await(pay());
+        client.await(client.once("invoice-2", () -> noter.note("paid again")));
+        assertThat(notes()).containsOnlyOnce("paid", "paid again");
+        assertThat(world.census().sessions()).isEqualTo(sessions);
+    }
+
+    @Test
+    void aKeyOutlastsAJumpThatIsBelievedAndExpiresAfterADayHasBeenMeasured() {
+        start(threeNodes().nodesPerRegion(1).replicas(1));
+        world.skip(Duration.ofHours(10));
+        world.node("east-0").setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(45));
+        client.await(pay());
+        outage(Duration.ZERO);
+        world.node("east-0").restart();
+        world.skip(Duration.ofHours(13));
+        client.await(pay());
+        assertThat(notes()).containsOnlyOnce("paid");
+
+        world.skip(Duration.ofHours(2));
+        client.await(pay());
+        assertThat(notes()).filteredOn("paid"::equals).hasSize(2);
+    }
+
     @Test
     @ExpectedToFail("a node that hears no other cannot tell a wrong clock from a long outage")
     void aSingleReplicaThatStartsAloneByAFastClockFiresNoTimerEarly() {
@@ -279,9 +321,11 @@ class ClocksTest {
         Instant woke = world.now().plus(slept);
         Promise<Instant> time = desk.time();
         desk.remind("tomorrow", Duration.ofDays(1));
+        client.await(client.once("invoice-2", () -> desk.note("paid again")));
         world.run(Duration.ofSeconds(45));
+        client.await(client.once("invoice-2", () -> desk.note("paid again")));
 
-        assertThat(notes()).noneMatch(note -> note.startsWith("tomorrow"));
+        assertThat(notes()).containsOnlyOnce("paid again").noneMatch(note -> note.startsWith("tomorrow"));
         assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
     }
 

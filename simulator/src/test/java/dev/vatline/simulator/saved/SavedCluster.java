@@ -130,7 +130,7 @@ final class SavedCluster implements AutoCloseable {
     }
 
     void skip(Duration time) {
-        process.jumpWall(time.toMillis());
+        process.skip(time.toMillis());
         timeline.runUntil(timeline.nowNanos() + PATIENCE.toNanos());
     }
 
