@@ -52,8 +52,6 @@ Nine processes on one busy machine ran `chaos` with 30 jobs and a move each seco
 
 - From the hand-over to the end, the two kernels can only be abandoned together, since neither has a whole state. That takes seconds unless a third kernel is silent. Moving the retiring
   kernel's replicas to the heir's nodes first would make it natural.
-- **A storm of frames**, in one of 100,000 seeds (60062731). A promise's value held a promise that led back to it. Each answer to a watch then starts another watch, until the place's own watch is answered.
-  That is usually at once. Here, during a merge under faults, the heir made millions of frames. The likely cause is that the place's own answer went by way of the retiring kernel. That is not confirmed, and it is not fixed.
 - One kernel merges at a time, and no kernel is added or backed up meanwhile.
 - A vat whose birth kernel was abandoned cannot move, so its kernel cannot be retired.
 - Sessions and promises pause while their rows are sent. That was not measured with millions of them.

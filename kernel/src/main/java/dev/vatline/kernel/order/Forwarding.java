@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.Successors;
+import java.util.Arrays;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.Costs;
@@ -26,6 +28,7 @@ public final class Forwarding {
     private final Agenda agenda;
     private final Alarms alarms;
     private final Links links;
+    private final Successors successors;
     private final Handles handles;
     private final Transit transit;
     private final Packing packing;
@@ -38,8 +41,7 @@ public final class Forwarding {
             Store store,
             Agenda agenda,
             Alarms alarms,
-            Links links,
-            Handles handles,
+            Links links, Successors successors, Handles handles,
             Transit transit,
             Packing packing,
             Places places,
@@ -50,6 +52,7 @@ public final class Forwarding {
         this.agenda = agenda;
         this.alarms = alarms;
         this.links = links;
+        this.successors = successors;
         this.handles = handles;
         this.transit = transit;
         this.packing = packing;
@@ -100,8 +103,12 @@ public final class Forwarding {
         // A place whose value leads back to it watches itself. Until that watch is answered, each answer starts another
         // watch, so new watches must not be served ahead of it.
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
+        if (isDrained && !place.isScheduled && !watch.watcher().isProbe() && mayWaitLongForItself(place)) {
+            place.isScheduled = true;
+            alarms.set(store.timeMillis() + Window.HELD_POLL_MILLIS, new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), watch.target(), 0));
+        }
         // Each answer is a copy of the value, and one packet can bring thousands of watches.
-        boolean mayAnswerNow = isDrained && (place.value == null || isSmall(place.value) || !store.isBatchFull());
+        boolean mayAnswerNow = isDrained && !mayWaitLongForItself(place) && (place.value == null || isSmall(place.value) || !store.isBatchFull());
         if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
@@ -133,6 +140,13 @@ public final class Forwarding {
         if (!places.holdsUnseen(frame.target(), place)) {
             enqueue(frame.target(), place, frame);
         }
+    }
+
+    /** During a merge, the answer to a place's own watch may go by way of the retiring kernel. Other answers are then paced. */
+    private boolean mayWaitLongForItself(Place place) {
+        return place.value != null
+                && successors.mergingInto(store.kernel()) != Successors.NONE
+                && Arrays.stream(place.value.references()).anyMatch(Names::isPromise);
     }
 
     private static boolean isSmall(Outcome value) {
