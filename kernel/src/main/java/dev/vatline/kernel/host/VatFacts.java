@@ -76,7 +76,7 @@ record VatFacts(
                         key.minor(),
                         step.object,
                         Excerpt.of(step.message, valueBytes),
-                        step.promises,
+                        step.awaited(),
                         step.missing,
                         step.deadlineMillis,
                         step.connection != Continuation.NO_CONNECTION,

@@ -13,6 +13,7 @@ public final class Actor {
     private final byte @Nullable [] grant;
     private final Debt debt = new Debt();
     private @Nullable Charge charge;
+    private boolean wasRefused;
 
     private Actor(long vat, long object, @Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
         this.vat = vat;
@@ -58,6 +59,13 @@ public final class Actor {
         Charge taken = charge;
         charge = null;
         return taken;
+    }
+
+    /** Returns whether this is the first of its sends to be refused. */
+    boolean noteRefusal() {
+        boolean isFirst = !wasRefused;
+        wasRefused = true;
+        return isFirst;
     }
 
     /** What a client may ask of hosts. */

@@ -74,6 +74,13 @@ public final class Connections {
         }
     }
 
+    /** Hears that a vat's send has been refused, before those who wait for that connection's cut are told. */
+    public interface CutListener {
+        void refused(long vat);
+    }
+
+    public CutListener cutListener = _ -> {};
+
     private final Store store;
     private final Caps caps;
     private final Alarms alarms;
@@ -105,6 +112,7 @@ public final class Connections {
             return null;
         }
         if (row == null || !row.isCut) {
+            cutListener.refused(vat);
             row = connections.editOrAdd(vat, connection, Connection::new);
             row.isCut = true;
             review(vat, connection, row);
@@ -237,6 +245,12 @@ public final class Connections {
         Connection row = connections.editOrAdd(vat, connection, Connection::new);
         waiters.add(row.fearingCut, continuation);
         review(vat, connection, row);
+    }
+
+    /** The continuations that wait for a connection's cut, in order. */
+    public List<Long> awaitingCut(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        return row == null ? List.of() : waiters.list(row.fearingCut);
     }
 
     public void cancelAwaitCut(long vat, int connection, long continuation) {

@@ -108,9 +108,14 @@ public final class Sending {
         Outcome.Failure cut = packing.cutOf(vat, entry);
         if (cut == null && !actor.isClient() && !Names.isHost(actor.object())) {
             cut = connections.refusal(vat, through.home);
+            
         }
         if (cut != null) {
             direct.breakWith(cut);
+            if (entry.mentions + direct.mentions > 0 && actor.noteRefusal()) {
+                // The reference may have come to its connection only after the cut.
+                connections.cutListener.refused(vat);
+            }
             refuse(vat, result, cut);
             return;
         }

@@ -95,7 +95,8 @@ public final class Requests {
         Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
-        Outcome.Failure breach = Rules.check(caps, actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
+        long reach = session.reach(request.acts().size());
+        Outcome.Failure breach = Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {
             breach = check(session, once, request.acts());
         }
@@ -114,7 +115,7 @@ public final class Requests {
                 keys.remember(session, once);
             }
         }
-        request.acts().forEach(act -> spend(session, act));
+        request.acts().forEach(act -> spend(session, act, reach));
         if (session.lastSerial >= session.nextLease) {
             sessions.renewLease(session);
         }
@@ -180,9 +181,9 @@ public final class Requests {
     }
 
     /** A name is used up even by a request that was refused, so the client's leases move on in step with the kernel's. */
-    private void spend(Session session, Act act) {
+    private void spend(Session session, Act act, long reach) {
         for (long name : made(act)) {
-            if (Names.maker(name) == session.maker && session.isLeased(Names.serial(name))) {
+            if (Names.maker(name) == session.maker && Names.serial(name) <= reach && session.isLeased(Names.serial(name))) {
                 session.lastSerial = Math.max(session.lastSerial, Names.serial(name));
             }
         }
@@ -201,14 +202,17 @@ public final class Requests {
     private final class Rights implements Rules.Rights {
         private final Session session;
 
-        Rights(Session session) {
+        private final long reach;
+
+        Rights(Session session, long reach) {
             this.session = session;
+            this.reach = reach;
         }
 
         @Override
         public boolean isFresh(long name) {
             return Names.maker(name) == session.maker
-                    && Names.serial(name) > session.lastSerial
+                    && Names.serial(name) > session.lastSerial && Names.serial(name) <= reach
                     && session.isLeased(Names.serial(name));
         }
 

@@ -11,6 +11,8 @@ public final class Session {
     /** A client can make two names in each act of a request. */
     static final int LEASE_SERIALS = 1 << 18;
 
+    private static final int SKIPPED_SERIALS = 64;
+
     public final long id;
     public final byte[] nameKey;
     public final boolean isLasting;
@@ -66,6 +68,12 @@ public final class Session {
     /** How long it outlives its connection. */
     long lifetimeMillis(Settings settings) {
         return isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
+    }
+
+    /** The last serial number that a request may use. Each act can make two names, and to skip many would use the kernel's up. */
+    long reach(int acts) {
+        long offset = Math.max(lastSerial - lease, -1) + 2L * acts + SKIPPED_SERIALS;
+        return offset < LEASE_SERIALS ? lease + offset : nextLease + offset - LEASE_SERIALS;
     }
 
     boolean isLeased(long serial) {

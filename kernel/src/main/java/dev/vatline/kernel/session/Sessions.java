@@ -35,6 +35,7 @@ public final class Sessions {
     private final Vats vats;
     private final Alarms alarms;
     private final Events events;
+    private final Leases leases;
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
@@ -61,6 +62,7 @@ public final class Sessions {
         this.vats = vats;
         this.alarms = alarms;
         this.events = events;
+        leases = new Leases(store, events);
         this.openCalls = openCalls;
         this.rows = rows;
         this.keys = keys;
@@ -97,14 +99,11 @@ public final class Sessions {
         session.incarnation = incarnation;
         session.maker = store.kernel();
         rows.published(session).forEach(event -> events.add(session, event));
-        renewLease(session);
-        renewLease(session);
+        leases.lend(session);
     }
 
     void renewLease(Session session) {
-        session.lease = session.nextLease;
-        session.nextLease = store.takeSerials(Session.LEASE_SERIALS);
-        events.add(session, new Event.Lease(session.nextLease, Session.LEASE_SERIALS));
+        leases.renew(session);
     }
 
     /** Ends the incarnation, and the session too unless it is lasting. */
@@ -127,6 +126,7 @@ public final class Sessions {
                 watch(session, false);
             }
         }
+        leases.forgetSpares();
     }
 
     @Nullable
@@ -272,6 +272,7 @@ public final class Sessions {
     }
 
     private void finish(Session session) {
+        leases.takeBack(session);
         events.acknowledge(session, Long.MAX_VALUE);
         session.events = new Span();
         session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -60,6 +62,20 @@ public final class Rosters<V> {
         }
         members.add(roster.id, name, new Member<>(value, roster.tail, Names.NONE));
         roster.tail = name;
+    }
+
+    /** Every member, in order. */
+    public List<V> list(Roster<V> roster) {
+        List<V> all = new ArrayList<>();
+        if (roster.first != null) {
+            all.add(roster.first);
+        }
+        for (long name = roster.head; name != Names.NONE; ) {
+            Member<V> member = Objects.requireNonNull(members.peek(roster.id, name));
+            all.add(member.value);
+            name = member.next;
+        }
+        return all;
     }
 
     /** Removes the member that has waited longest. */

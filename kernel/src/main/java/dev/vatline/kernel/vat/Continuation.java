@@ -22,7 +22,7 @@ public final class Continuation {
     public final long object;
     public Value message;
 
-    /** Without repeats. */
+    /** Without repeats. If it waits for a cut, this is the reference whose connection that is. */
     public final long[] promises;
 
     public long deadlineMillis;
@@ -59,6 +59,11 @@ public final class Continuation {
     /** Keeps the message of a turn that failed. */
     public static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
+    }
+
+    /** The promises that it waits for. */
+    public long[] awaited() {
+        return connection == NO_CONNECTION ? promises : Value.EMPTY.references();
     }
 
     /** The call that it keeps, which nobody is waiting for. */

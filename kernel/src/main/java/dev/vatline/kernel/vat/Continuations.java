@@ -55,6 +55,7 @@ public final class Continuations {
         this.unseen = protocol.unseen;
         this.connections = protocol.connections;
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
+        connections.cutListener = new CutWaits(continuations, connections, sending, vats);
         dueOnArrival = store.table(Space.DUE_ON_ARRIVAL, (always, out) -> out.flag(always), Decoder::flag);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
@@ -86,10 +87,11 @@ public final class Continuations {
     }
 
     public void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
-        Continuation continuation = new Continuation(
-                await.object(), await.message(), Value.EMPTY.references(), Act.Await.NEVER, trace, false);
+        boolean isBroken = sending.isBroken(vat, await.reference());
+        long[] watched = isBroken ? Value.EMPTY.references() : new long[] {await.reference()};
+        Continuation continuation = new Continuation(await.object(), await.message(), watched, Act.Await.NEVER, trace, false);
         keep(vat, await.id(), continuation);
-        if (sending.isBroken(vat, await.reference())) {
+        if (isBroken) {
             vats.notice(vat, await.id());
         } else {
             continuation.connection = sending.homeOf(vat, await.reference());
@@ -126,6 +128,9 @@ public final class Continuations {
             if (copy.connection != Continuation.NO_CONNECTION) {
                 connections.awaitCut(vat, copy.connection, id);
             }
+        } else if (copy != null && old != null && copy.connection != old.connection) {
+            connections.cancelAwaitCut(vat, old.connection, id);
+            connections.awaitCut(vat, copy.connection, id);
         } else if (copy == null && old != null) {
             stopWaiting(vat, id, old);
             dueOnArrival.remove(vat, id);
