@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** A wait for a cut follows its reference to whichever kernel that leads to. */
 class CutWaitsTest {
-    private final Script script = new Script(Settings.DEFAULT.with(new Caps(10_000, 50_000, 1_000_000, 1_000_000, 100)));
+    private final Script script =
+            new Script(Settings.DEFAULT.with(new Caps(10_000, 50_000, 1_000_000, 1_000_000, 100)));
     private final Caller client = script.client;
     private final long ann = script.vat("ann", 1);
     private final long sink = script.vat("sink", 2);
@@ -21,10 +22,13 @@ class CutWaitsTest {
     CutWaitsTest() {
         script.on("watch", play -> {
             play.act(new Act.Save(play.self(), value("", play.argument(0))));
-            play.act(new Act.AwaitCut(play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)));
+            play.act(new Act.AwaitCut(
+                    play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)));
         });
         script.on("flood", play -> {
-            long target = play.delivery.message().references().length > 0 ? play.argument(0) : play.delivery.state().references()[0];
+            long target = play.delivery.message().references().length > 0
+                    ? play.argument(0)
+                    : play.delivery.state().references()[0];
             for (int i = 0; i < play.number(); i++) {
                 play.act(new Act.Send(target, padded("m", 1000), Names.NONE));
             }

@@ -45,14 +45,19 @@ class LeasesTest {
         first.line.leave();
         script.settle();
 
-        assertThat(script.caller(0, "second", false).refusal(null, new Act.MakeObject(object)).type()).isEqualTo("IllegalAct");
+        assertThat(script.caller(0, "second", false)
+                        .refusal(null, new Act.MakeObject(object))
+                        .type())
+                .isEqualTo("IllegalAct");
     }
 
     @Test
     void aClientCannotSkipToItsNextLease() {
         Event.Lease second = client.events(Event.Lease.class).getLast();
 
-        assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT))).type()).isEqualTo("IllegalAct");
+        assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT)))
+                        .type())
+                .isEqualTo("IllegalAct");
         assertThat(client.events(Event.Lease.class)).hasSize(2);
     }
 }

@@ -3,10 +3,10 @@ package dev.vatline.kernel;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
@@ -33,11 +33,13 @@ class LoopDuringMergeTest {
         });
         Caller visitor = script.caller(1, "visitor", false);
         Act.MakePromise outer = visitor.makePromise();
-        visitor.ask(script.find(visitor, "ann"), "pair", outer.promise(), outer.resolver(), script.find(visitor, "bob"));
+        visitor.ask(
+                script.find(visitor, "ann"), "pair", outer.promise(), outer.resolver(), script.find(visitor, "bob"));
         visitor.line.leave();
         script.settle();
         script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil("the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
+        script.rig.clock.runUntil(
+                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
         script.rig.network.freeze(1, 2, 3000);
         script.rig.clock.runUntil("the rows had gone", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGED);
         script.rig.network.freeze(0, 1, 3000);

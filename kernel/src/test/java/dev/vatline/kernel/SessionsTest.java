@@ -17,6 +17,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -135,6 +136,19 @@ class SessionsTest {
     @Test
     void aClientThatStartsOnItsNextLeaseGetsAnother() {
         Event.Lease second = client.events(Event.Lease.class).getLast();
+        // A request that is refused uses its names up too.
+        for (long left = second.serials()
+                        - Names.serial(client.line.fresh(Names.Kind.OBJECT))
+                        + client.events(Event.Lease.class).getFirst().firstSerial()
+                        - 1;
+                left > 0;
+                left -= 50_000) {
+            Act[] acts = new Act[(int) Math.min(left, 50_000)];
+            Arrays.setAll(acts, _ -> new Act.MakeObject(client.line.fresh(Names.Kind.RECORD)));
+            client.send(acts);
+        }
+        script.settle();
+        assertThat(client.events(Event.Lease.class)).hasSize(2);
         assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT))))
                 .isNull();
         assertThat(client.events(Event.Lease.class)).hasSize(3);

@@ -1,7 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.Successors;
-import java.util.Arrays;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.Costs;
@@ -16,10 +14,13 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a place does with the calls, watches and closes that reach it. */
 public final class Forwarding {
@@ -41,7 +42,9 @@ public final class Forwarding {
             Store store,
             Agenda agenda,
             Alarms alarms,
-            Links links, Successors successors, Handles handles,
+            Links links,
+            Successors successors,
+            Handles handles,
             Transit transit,
             Packing packing,
             Places places,
@@ -95,20 +98,32 @@ public final class Forwarding {
     }
 
     void call(Call call, Place place) {
+        if (isAwaitedBy(call.target(), place, call.reply().watcher())) {
+            replies.reject(call, Errors.waitsForItself());
+            return;
+        }
         enqueue(call.target(), place, call);
     }
 
     void watch(Frame.Watch watch, Place place) {
         place.count += watch.holds() ? 1 : 0;
+        if (isAwaitedBy(watch.target(), place, watch.watcher())) {
+            places.settle(watch.target(), Errors.cycle());
+            return;
+        }
         // A place whose value leads back to it watches itself. Until that watch is answered, each answer starts another
         // watch, so new watches must not be served ahead of it.
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
         if (isDrained && !place.isScheduled && !watch.watcher().isProbe() && mayWaitLongForItself(place)) {
             place.isScheduled = true;
-            alarms.set(store.timeMillis() + Window.HELD_POLL_MILLIS, new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), watch.target(), 0));
+            alarms.set(
+                    store.timeMillis() + Window.HELD_POLL_MILLIS,
+                    new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), watch.target(), 0));
         }
         // Each answer is a copy of the value, and one packet can bring thousands of watches.
-        boolean mayAnswerNow = isDrained && !mayWaitLongForItself(place) && (place.value == null || isSmall(place.value) || !store.isBatchFull());
+        boolean mayAnswerNow = isDrained
+                && !mayWaitLongForItself(place)
+                && (place.value == null || isSmall(place.value) || !store.isBatchFull());
         if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
@@ -140,6 +155,11 @@ public final class Forwarding {
         if (!places.holdsUnseen(frame.target(), place)) {
             enqueue(frame.target(), place, frame);
         }
+    }
+
+    /** Whether a frame has brought the watcher of a place that waits for its final value back to that place. */
+    private static boolean isAwaitedBy(long promise, Place place, @Nullable Watcher watcher) {
+        return watcher != null && watcher.holder() == promise && watcher.ticket() == promise && !place.isResolved();
     }
 
     /** During a merge, the answer to a place's own watch may go by way of the retiring kernel. Other answers are then paced. */

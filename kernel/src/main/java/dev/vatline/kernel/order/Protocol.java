@@ -80,8 +80,8 @@ public final class Protocol {
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
-        forwarding =
-                new Forwarding(store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen);
+        forwarding = new Forwarding(
+                store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places);
         lostFrames = new LostFrames(links, transit, places, replies);

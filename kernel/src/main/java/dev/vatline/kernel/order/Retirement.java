@@ -27,6 +27,9 @@ public final class Retirement {
     private static final int STEP_ENTRIES = 64;
     private static final int KEPT_ENTRIES = 512;
 
+    /** A promise's value can hold the next promise of a stream. Past this many such entries, a step leaves the rest for later ones. */
+    private static final int STEP_LINKS = 4096;
+
     /** Added to a peer's number, for the queue of the entries whose own frames are stuck there. They must not hold up the others. */
     private static final int STUCK = Names.MAX_KERNELS;
 
@@ -46,6 +49,7 @@ public final class Retirement {
     private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
+    private int sweptLinks;
 
     public Retirement(
             Store store,
@@ -80,10 +84,17 @@ public final class Retirement {
     boolean sweepOne() {
         Key key = clists.takeDoubtful();
         if (key == null) {
+            sweptLinks = 0;
             return false;
         }
         Entry entry = clists.peek(key.major(), key.minor());
-        if (entry != null && entry.mentions == 0) {
+        if (entry != null
+                && entry.mentions == 0
+                && lingers(key.major())
+                && isLink(entry)
+                && ++sweptLinks > STEP_LINKS) {
+            putOff(key);
+        } else if (entry != null && entry.mentions == 0) {
             retire(key.major(), Objects.requireNonNull(clists.edit(key.major(), key.minor())), lingers(key.major()));
         } else if (entry != null && entry.mayLoop && entry.outcome instanceof Outcome.Data) {
             loops.cut(key.major(), key.minor());
@@ -175,6 +186,18 @@ public final class Retirement {
     /** A place sends no calls through its c-list, so it has nothing to overtake. */
     private static boolean lingers(long holder) {
         return !Names.isPromise(holder);
+    }
+
+    private static boolean isLink(Entry entry) {
+        return entry.outcome instanceof Outcome.Data data && data.references().length > 0;
+    }
+
+    private void putOff(Key entry) {
+        Span span = spans.editOrAdd(self, 0, Span::new);
+        if (span.isEmpty()) {
+            agenda.add(Agenda.Kind.LINGERING, self);
+        }
+        lingerers.push(self, span, new Lingerer(0, entry.major(), entry.minor()));
     }
 
     private void retire(long holder, Entry entry, boolean mayLinger) {

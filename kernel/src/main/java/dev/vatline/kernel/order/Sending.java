@@ -108,7 +108,6 @@ public final class Sending {
         Outcome.Failure cut = packing.cutOf(vat, entry);
         if (cut == null && !actor.isClient() && !Names.isHost(actor.object())) {
             cut = connections.refusal(vat, through.home);
-            
         }
         if (cut != null) {
             direct.breakWith(cut);

@@ -96,7 +96,8 @@ public final class Requests {
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
         long reach = session.reach(request.acts().size());
-        Outcome.Failure breach = Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
+        Outcome.Failure breach =
+                Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {
             breach = check(session, once, request.acts());
         }
@@ -183,7 +184,9 @@ public final class Requests {
     /** A name is used up even by a request that was refused, so the client's leases move on in step with the kernel's. */
     private void spend(Session session, Act act, long reach) {
         for (long name : made(act)) {
-            if (Names.maker(name) == session.maker && Names.serial(name) <= reach && session.isLeased(Names.serial(name))) {
+            if (Names.maker(name) == session.maker
+                    && Names.serial(name) <= reach
+                    && session.isLeased(Names.serial(name))) {
                 session.lastSerial = Math.max(session.lastSerial, Names.serial(name));
             }
         }
@@ -212,7 +215,8 @@ public final class Requests {
         @Override
         public boolean isFresh(long name) {
             return Names.maker(name) == session.maker
-                    && Names.serial(name) > session.lastSerial && Names.serial(name) <= reach
+                    && Names.serial(name) > session.lastSerial
+                    && Names.serial(name) <= reach
                     && session.isLeased(Names.serial(name));
         }
 

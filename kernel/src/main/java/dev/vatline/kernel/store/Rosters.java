@@ -1,10 +1,10 @@
 package dev.vatline.kernel.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

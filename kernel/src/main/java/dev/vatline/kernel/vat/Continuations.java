@@ -89,7 +89,8 @@ public final class Continuations {
     public void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
         boolean isBroken = sending.isBroken(vat, await.reference());
         long[] watched = isBroken ? Value.EMPTY.references() : new long[] {await.reference()};
-        Continuation continuation = new Continuation(await.object(), await.message(), watched, Act.Await.NEVER, trace, false);
+        Continuation continuation =
+                new Continuation(await.object(), await.message(), watched, Act.Await.NEVER, trace, false);
         keep(vat, await.id(), continuation);
         if (isBroken) {
             vats.notice(vat, await.id());

@@ -1,0 +1,91 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Ways in which a kernel's tables, disk or links are used without a bound, and that are not mended yet. */
+class OpenBugsTest {
+    private static final int HARD_BYTES = 1 << 20;
+
+    private final Script script =
+            new Script(Settings.DEFAULT.with(new Caps(HARD_BYTES / 2, HARD_BYTES, 1L << 34, 64 << 10, 1_000_000)));
+    private final Caller client = script.client;
+    private final long ann = script.vat("ann", 1);
+    private final long bob = script.vat("bob", 2);
+
+    @Test
+    @ExpectedToFail("a connection counts only the promises that had settled when the call was sent")
+    void answersThatComeForWaitingCallsCountAgainstTheHardCap() {
+        script.on("page", play -> play.returns(new Outcome.Data(padded("text", 100_000))));
+        script.on("pass", play -> play.tell(play.argument(0), "take", play.call(play.argument(1), value("page"))));
+        Act.MakePromise dam = client.makePromise();
+        for (int round = 0; round < 50; round++) {
+            client.ask(ann, "pass", dam.promise(), bob);
+        }
+        script.settle();
+
+        assertThat(storedBytes(0)).isLessThan(2L * HARD_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail("a chain's later calls travel with every hop, whatever their size")
+    void aChainMovesEachLargeArgumentOnlyAFewTimes() {
+        int hops = 40;
+        int argumentBytes = 3_000;
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.on("next", play -> play.returns(play.delivery.state().references()[0]));
+        client.ask(ann, "keep", bob);
+        client.ask(bob, "keep", ann);
+        long bytesBefore = script.rig.network.bytes();
+        long result = ann;
+        for (int hop = 0; hop < hops; hop++) {
+            result = client.call(result, padded("next ", argumentBytes));
+        }
+        client.await(result);
+
+        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(5L * hops * argumentBytes);
+    }
+
+    @Test
+    @ExpectedToFail("the kernel does not know which promise a step will resolve")
+    void promisesThatWaitForEachOtherThroughStepsFail() {
+        script.on("knot", play -> {
+            Act.MakePromise one = play.makePromise();
+            Act.MakePromise other = play.makePromise();
+            play.await(one.promise(), value("resolve", other.resolver()));
+            play.await(other.promise(), value("resolve", one.resolver()));
+            play.returns(one.promise());
+        });
+        long result = client.call(ann, value("knot"));
+        script.rig.clock.runFor(3_600_000);
+
+        assertThat(client.isTold(result)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a failed result keeps its place until its caller looks, so that the call can be retried")
+    void aFailedResultRetiresOnceItsHolderHasBeenTold() {
+        script.on("fail", play -> play.returns(new Outcome.Failure(Outcome.Certainty.THREW, "No", "", "")));
+        script.on(
+                "keep",
+                play -> play.act(new Act.Save(play.self(), value("", play.call(play.argument(0), value("fail"))))));
+        client.ask(ann, "keep", bob);
+        script.settle();
+
+        assertThat(script.rig.total(Census::places)).isZero();
+    }
+
+    private long storedBytes(int kernel) {
+        return script.rig.machines.get(kernel).rows.all().stream()
+                .mapToLong(row -> row.value().length)
+                .sum();
+    }
+}
