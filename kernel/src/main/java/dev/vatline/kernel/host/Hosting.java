@@ -103,7 +103,7 @@ public final class Hosting {
         Events events = new Events(store, protocol.clists, protocol.unseen);
         OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
         SessionRows rows = new SessionRows(heap);
-        IdempotencyKeys keys = new IdempotencyKeys(store, settings, heap, continuations, protocol);
+        IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions =
                 new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.successors);
         requests = new Requests(settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol);

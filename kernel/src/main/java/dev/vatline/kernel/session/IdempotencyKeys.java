@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.kernel.store.Leaps;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -42,9 +43,9 @@ public final class IdempotencyKeys {
     private final Continuations continuations;
     private final Protocol protocol;
 
-    public IdempotencyKeys(Store store, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
+    public IdempotencyKeys(Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
         this.store = store;
-        expiry = new KeyExpiry(store, heap, continuations, protocol.clists, settings.idempotencyMillis());
+        expiry = new KeyExpiry(store, leaps, heap, continuations, protocol.clists, settings.idempotencyMillis());
         this.heap = heap;
         this.continuations = continuations;
         this.protocol = protocol;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.kernel.store.Leaps;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -16,7 +17,7 @@ import dev.vatline.wire.Value;
  * Forgets an idempotency key a lifetime after its result has settled, or after its last repeat if that was later. Each key has
  * one saved step, whose message is the key of the row to look at next.
  */
-record KeyExpiry(Store store, Heap heap, Continuations continuations, CLists clists, long lifetimeMillis) {
+record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuations, CLists clists, long lifetimeMillis) {
     /** @param once the key of its row */
     void start(long session, byte[] once, long result) {
         Entry entry = clists.peek(session, result);
@@ -51,7 +52,7 @@ record KeyExpiry(Store store, Heap heap, Continuations continuations, CLists cli
         Value last = heap.row(session, repeated);
         if (last != null) {
             heap.put(session, session, repeated, null);
-            long leftMillis = Decoder.whole(last.bytes(), Decoder::number) + lifetimeMillis - store.timeMillis();
+            long leftMillis = leaps.remainingMillis(Decoder.whole(last.bytes(), Decoder::number), lifetimeMillis);
             if (leftMillis > 0) {
                 set(session, repeated, leftMillis);
                 return;
