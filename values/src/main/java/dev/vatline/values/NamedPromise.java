@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import dev.vatline.api.spi.Ready;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class NamedPromise<T extends @Nullable Object> implements Promise<T>, InvocationHandler {
     private final NameHandle handle;
     private final Shape value;
+
+    /** The value that a check has read. It goes to the next {@link #get}, so that a turn pays for one copy. */
+    private @Nullable Promise<T> unclaimed;
 
     NamedPromise(NameHandle handle, Shape value) {
         this.handle = handle;
@@ -51,6 +55,11 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
     @Override
     @SuppressWarnings({"unchecked", "NullAway"}) // The value is null only when T allows it.
     public T get() {
+        Promise<T> checked = unclaimed;
+        if (checked != null) {
+            unclaimed = null;
+            return checked.get();
+        }
         try {
             return (T)
                     switch (outcome()) {
@@ -67,9 +76,23 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
 
     @Override
     public Optional<Failure> failure() {
-        return outcome() instanceof Outcome.Failure failure
-                ? Optional.of(Outcomes.toFailure(failure))
-                : Optional.empty();
+        Outcome outcome = outcome();
+        if (outcome instanceof Outcome.Failure failure) {
+            return Optional.of(Outcomes.toFailure(failure));
+        }
+        boolean needsCheck = outcome != null && value != Scalar.VOID && handle.scope().checksResults();
+        return needsCheck && unclaimed == null ? check() : Optional.empty();
+    }
+
+    private Optional<Failure> check() {
+        try {
+            unclaimed = new Ready.Fulfilled<>(get());
+        } catch (Failure unfit) {
+            return Optional.of(unfit);
+        } catch (ValueException _) {
+            // Another version can read it, so it has not failed. To get it parks the turn.
+        }
+        return Optional.empty();
     }
 
     @Override
@@ -133,6 +156,6 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             return null;
         }
         throw handle.scope()
-                .unreadable(ValueException.wrongType("expected " + value.describe() + ", but got a reference"));
+                .unreadable(new ValueException(ValueException.Kind.MISMATCH, "expected " + value.describe() + ", but got a reference"));
     }
 }

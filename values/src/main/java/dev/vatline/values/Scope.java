@@ -49,6 +49,11 @@ public interface Scope {
         return error;
     }
 
+    /** Whether a promise has failed if {@link #unreadable} gives a failure for its value. That costs a read. */
+    default boolean checksResults() {
+        return false;
+    }
+
     /** Comes before a result is written. */
     default void prepareResult(ValueWriter out) {}
 

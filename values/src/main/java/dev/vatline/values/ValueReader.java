@@ -205,6 +205,6 @@ public final class ValueReader {
     }
 
     ValueException mismatch(String expected) {
-        return ValueException.wrongType("expected " + expected + ", but got " + token().description);
+        return new ValueException(ValueException.Kind.MISMATCH, "expected " + expected + ", but got " + token().description);
     }
 }

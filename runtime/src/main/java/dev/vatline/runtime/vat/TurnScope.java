@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.api.Failure;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Limits;
@@ -166,6 +167,31 @@ public final class TurnScope implements Scope {
                                 + Values.quote(component.name()) + ", which only another version knows"));
             }
         }
+    }
+
+    /**
+     * Whoever resolves a promise chooses its value, and must not be able to park the object that waits for it. So a value that
+     * does not fit is a failure, unless another version of this program may have meant it.
+     */
+    @Override
+    public RuntimeException unreadable(RuntimeException error) {
+        if (!checksResults() || unfit != null || !(error instanceof ValueException bad)) {
+            return error;
+        }
+        boolean mayHaveOtherVersion = doubtful.isPresent() || delivery.program().isEmpty();
+        if (mayHaveOtherVersion && bad.kind() == ValueException.Kind.WRONG_TYPE) {
+            return error;
+        }
+        return new Failure(
+                Failure.Certainty.UNKNOWN,
+                bad.failureType(),
+                "a promise's value does not have its declared type: " + bad.getMessage(),
+                origin());
+    }
+
+    @Override
+    public boolean checksResults() {
+        return !Names.isHost(delivery.object());
     }
 
     @Override

@@ -1,0 +1,12 @@
+# A caller's promise of the wrong type parked an object for everyone
+
+**How it showed.** A caller passed a reference for a `Promise<Long>`, or its callback answered with text. The step's `get()` threw, the step was parked, and its object served nobody.
+
+**Cause.** The error was taken for a bug in the program. But a call cannot check a promise that it is given, and no upgrade could read that value.
+
+**Fix.** Such a promise has failed, for `get()`, `failure()` and `succeeded()` alike. Its certainty is `UNKNOWN`, because the call that it stands for did return.
+A value of the right kind that this version cannot read, such as a new constant, still parks the step while another version of the program may exist, and always on the class path.
+
+**Cost.** `succeeded()` and `failure()` read the value, and hand it to the next `get()`. A result with a newer constant from *another* program now fails the step, where it waited for an upgrade.
+
+**Test.** `WrongPromiseTest`.
