@@ -115,8 +115,15 @@ final class AdminHandler {
     }
 
     private void spans(AdminRequest request, Function<Tracer, List<TraceSpan>> find, Consumer<AdminReply> reply) {
+        int node = self.id();
+        if (node == ClusterMap.NOBODY) {
+            reply.accept(NOT_A_MEMBER);
+            return;
+        }
         shards.<AdminReply>ask(
-                (shard, done) -> done.accept(new AdminReply.Spans(find.apply(shard.tracer))),
+                (shard, done) -> done.accept(new AdminReply.Spans(
+                        find.apply(shard.tracer),
+                        List.of(new AdminReply.Spans.Memory(node, shard.tracer.wholeSinceMicros())))),
                 parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
 

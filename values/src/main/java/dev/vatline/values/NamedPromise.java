@@ -1,9 +1,9 @@
 package dev.vatline.values;
 
-import dev.vatline.api.spi.Ready;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -80,7 +80,8 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         if (outcome instanceof Outcome.Failure failure) {
             return Optional.of(Outcomes.toFailure(failure));
         }
-        boolean needsCheck = outcome != null && value != Scalar.VOID && handle.scope().checksResults();
+        boolean needsCheck =
+                outcome != null && value != Scalar.VOID && handle.scope().checksResults();
         return needsCheck && unclaimed == null ? check() : Optional.empty();
     }
 
@@ -156,6 +157,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             return null;
         }
         throw handle.scope()
-                .unreadable(new ValueException(ValueException.Kind.MISMATCH, "expected " + value.describe() + ", but got a reference"));
+                .unreadable(new ValueException(
+                        ValueException.Kind.MISMATCH, "expected " + value.describe() + ", but got a reference"));
     }
 }

@@ -205,6 +205,7 @@ public final class ValueReader {
     }
 
     ValueException mismatch(String expected) {
-        return new ValueException(ValueException.Kind.MISMATCH, "expected " + expected + ", but got " + token().description);
+        return new ValueException(
+                ValueException.Kind.MISMATCH, "expected " + expected + ", but got " + token().description);
     }
 }

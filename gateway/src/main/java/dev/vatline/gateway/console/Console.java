@@ -35,7 +35,7 @@ public final class Console {
 
     public static void addRoutes(WebRoutes routes, Node node) {
         var console = new Console(node);
-        var traces = new Traces(node, console.status, FRESHNESS);
+        var traces = new Traces(node, FRESHNESS);
         var waiting = new WaitingWork(node);
         for (String path : List.of("/", "/console")) {
             routes.get(

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * @param path the steps that led to the last commit, in order
  * @param floorMicros when each of those would start if only the network took time. Empty if that is not known.
  * @param partial whether spans are known to be missing
- * @param unheard the nodes that may have had spans, but are silent or have restarted since
+ * @param unheard the nodes that may have had spans, but are silent, or have restarted or dropped spans since
  */
 record Timeline(
         String id,

@@ -6,8 +6,6 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.Health;
-import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
@@ -27,27 +25,27 @@ final class Traces {
     private static final int MAX_LEGS = 32;
 
     /** A trace in the list, by its first call. It took until the last commit that any node has told of. */
-    record Listed(String id, String vat, String method, long startMillis, long tookMicros) {}
+    record Listed(String id, String vat, String method, long startMillis, long tookMicros, boolean whole) {}
 
     private final Node node;
-    private final Shared<AdminReply> status;
     private final Shared<AdminReply> outlines;
 
-    Traces(Node node, Shared<AdminReply> status, Duration freshness) {
+    Traces(Node node, Duration freshness) {
         this.node = node;
-        this.status = status;
         outlines = new Shared<>(freshness, this::readOutlines);
     }
 
     CompletionStage<HttpReply> list(Request request) {
-        return outlines.get(request.loop())
-                .thenApply(reply -> Answers.json(Answers.expect(AdminReply.Spans.class, reply).spans().stream()
-                        .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
-                        .values()
-                        .stream()
-                        .map(Traces::listed)
-                        .toList()
-                        .reversed()));
+        return outlines.get(request.loop()).thenApply(reply -> {
+            AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
+            return Answers.json(all.spans().stream()
+                    .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
+                    .values()
+                    .stream()
+                    .map(spans -> listed(spans, all))
+                    .toList()
+                    .reversed());
+        });
     }
 
     CompletionStage<HttpReply> draw(Request request) {
@@ -56,12 +54,7 @@ final class Traces {
             throw new Rejection(400, "BadTraceId", "A trace's id is 32 hex digits.");
         }
         return ask(request, new AdminRequest.ReadTrace(id))
-                .thenCombine(
-                        status.get(request.loop()),
-                        (spans, reports) -> timeline(
-                                Answers.expect(AdminReply.Spans.class, spans).spans(),
-                                Answers.expect(AdminReply.Reports.class, reports),
-                                request.loop().wallMillis()))
+                .thenApply(spans -> timeline(Answers.expect(AdminReply.Spans.class, spans)))
                 .thenCompose(timeline -> withFloor(request, timeline))
                 .thenApply(Answers::json);
     }
@@ -74,7 +67,7 @@ final class Traces {
     /** Gives the latest requests' spans, and then their traces' outlines. */
     private void readOutlines(Consumer<AdminReply> then) {
         node.administer(new AdminRequest.ListTraces(), reply -> {
-            if (!(reply instanceof AdminReply.Spans(List<TraceSpan> requests)) || requests.isEmpty()) {
+            if (!(reply instanceof AdminReply.Spans(List<TraceSpan> requests, var _)) || requests.isEmpty()) {
                 then.accept(reply);
                 return;
             }
@@ -82,14 +75,16 @@ final class Traces {
                     new AdminRequest.OutlineTraces(
                             requests.stream().map(TraceSpan::trace).toList()),
                     more -> then.accept(
-                            more instanceof AdminReply.Spans(List<TraceSpan> outlined)
-                                    ? new AdminReply.Spans(Stream.concat(requests.stream(), outlined.stream())
-                                            .toList())
+                            more instanceof AdminReply.Spans(List<TraceSpan> outlined, var memories)
+                                    ? new AdminReply.Spans(
+                                            Stream.concat(requests.stream(), outlined.stream())
+                                                    .toList(),
+                                            memories)
                                     : more));
         });
     }
 
-    private static Listed listed(List<TraceSpan> spans) {
+    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all) {
         TraceSpan request = spans.getFirst();
         TraceSpan call = spans.stream()
                 .filter(span -> span.kind() != TraceSpan.Kind.REQUEST)
@@ -101,28 +96,23 @@ final class Traces {
                 call.vat(),
                 call.method(),
                 request.startMicros() / 1_000,
-                endMicros - request.startMicros());
+                endMicros - request.startMicros(),
+                all.unheard(node.charter().map(), request.startMicros()).isEmpty());
     }
 
-    private static Timeline timeline(List<TraceSpan> spans, AdminReply.Reports reports, long nowMillis) {
+    private Timeline timeline(AdminReply.Spans reply) {
+        List<TraceSpan> spans = reply.spans();
         if (spans.isEmpty()) {
             throw new Rejection(
                     404,
                     "NoSuchTrace",
                     "No node has a span of that trace. It was not sampled, newer spans have replaced it, or its nodes are down.");
         }
-        long ageMillis = nowMillis - spans.getFirst().startMicros() / 1_000;
-        Health health = new Health(reports);
-        List<String> unheard = reports.map().nodes().stream()
-                .filter(member -> member.standing() != ClusterMap.Standing.REMOVED)
-                .filter(member -> {
-                    NodeReport report = health.node(member.id());
-                    return spans.stream().noneMatch(span -> span.node() == member.id())
-                            && (report == null || report.vitals().uptimeMillis() < ageMillis);
-                })
+        ClusterMap map = node.charter().map();
+        List<String> unheard = reply.unheard(map, spans.getFirst().startMicros()).stream()
                 .map(ClusterMap.Member::name)
                 .toList();
-        return Timeline.of(spans, reports.map(), unheard);
+        return Timeline.of(spans, map, unheard);
     }
 
     private CompletionStage<Timeline> withFloor(Request request, Timeline timeline) {

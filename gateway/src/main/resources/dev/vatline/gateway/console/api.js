@@ -23,6 +23,7 @@
  * @property {string} cluster
  * @property {number} kernels
  * @property {number} servingKernels
+ * @property {boolean} cutOff Whether this node reaches so few that the others may well be serving.
  * @property {number} problemCount
  * @property {string[]} problems
  * @property {string[]} notices
@@ -30,7 +31,7 @@
  * @property {Backlog[]} backlogs
  * @property {{byTime: Busy[], byCalls: Busy[], moves: Moved[]}} load
  */
-/** @typedef {{id: string, vat: string, method: string, startMillis: number, tookMicros: number}} Listed */
+/** @typedef {{id: string, vat: string, method: string, startMillis: number, tookMicros: number, whole: boolean}} Listed */
 /**
  * @typedef {object} Step
  * @property {string} node
@@ -50,7 +51,7 @@
  * @property {number[]} path The steps that led to the last commit.
  * @property {number[]} floorMicros The earliest that each of those could start. Empty if it was not measured.
  * @property {boolean} partial
- * @property {string[]} unheard The nodes that may have had spans, but are silent or have restarted since.
+ * @property {string[]} unheard The nodes that may have had spans, but are silent, or have restarted or dropped spans since.
  */
 
 const PATIENCE_MILLIS = 30_000;

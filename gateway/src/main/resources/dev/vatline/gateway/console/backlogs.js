@@ -18,12 +18,12 @@ function trend(backlog) {
 }
 
 /** @param {Overview} overview */
-export function showBacklogs({ backlogs, kernels, servingKernels }) {
+export function showBacklogs({ backlogs, kernels, servingKernels, cutOff }) {
   const stopped = kernels - servingKernels;
-  const unknown = `Nothing is known of the backlogs in ${counted(stopped, "kernel")} with no leader, and calls to their vats are piling up.`;
+  const unknown = `Nothing is known of the backlogs in ${counted(stopped, "kernel")} ${cutOff ? "whose leaders this node cannot reach" : "with no leader, and calls to their vats are piling up"}.`;
   const list = table(
     [
-      { title: "From", value: (backlog) => backlog.source },
+      { title: "From", value: (backlog) => backlog.source || "a vat that has moved or ended" },
       { title: "On", value: (backlog) => backlog.node },
       { title: "To", value: (backlog) => backlog.target },
       { title: "Undelivered", value: (backlog) => backlog.bytes, format: bytes },

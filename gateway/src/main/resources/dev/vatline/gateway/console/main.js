@@ -12,10 +12,13 @@ import { setUpWaiting } from "./waiting.js";
 // Each refresh asks every node, so a larger cluster is asked less often.
 const LEAST_PAUSE_MILLIS = 2000;
 const PAUSE_MILLIS_PER_NODE = 10;
+// A refresh waits for every node, so a slow one means that the figures on the page are old.
+const STALE_MILLIS = 1500;
 
 /** @type {import("./rates.js").Rated[]} */
 let nodes = [];
 let signIns = 0;
+let isListing = false;
 
 /** @param {string} message */
 function complain(message) {
@@ -33,8 +36,9 @@ function showPage(isSignedIn) {
 }
 
 async function refresh() {
+  const slow = setTimeout(() => find("main").classList.add("stale"), STALE_MILLIS);
   /** @type {Overview} */
-  const overview = await ask("overview");
+  const overview = await ask("overview").finally(() => clearTimeout(slow));
   nodes = rate(overview, nodes);
   showOverview(overview, nodes);
   showRegions(nodes);
@@ -44,7 +48,16 @@ async function refresh() {
     showPage(true);
     showTrace();
   }
-  await listTraces();
+  refreshTraces();
+}
+
+/** A silent node holds up the list, and that must not hold up the next refresh. */
+async function refreshTraces() {
+  if (!isListing) {
+    isListing = true;
+    await listTraces().catch((error) => complain(`Cannot list the traces: ${describe(error)}.`));
+    isListing = false;
+  }
 }
 
 /** @param {number} signIn It stops when another token has been given. */

@@ -26,11 +26,13 @@ export function showOverview(overview, nodes) {
 }
 
 /** @param {Overview} overview */
-function showHealth({ nodes, kernels, servingKernels, problems, problemCount, notices }) {
+function showHealth({ nodes, kernels, servingKernels, problems, problemCount, notices, cutOff: isCutOff }) {
   const answering = nodes.filter((node) => node.state !== "down").length;
   const verdict = find("#verdict");
   verdict.className = servingKernels < kernels ? "down" : problemCount > 0 ? "troubled" : "good";
-  const text = `${count(answering)} of ${counted(nodes.length, "node")} up, ${count(servingKernels)} of ${counted(kernels, "kernel")} serving`;
+  const text = isCutOff
+    ? `This node reaches only ${count(answering)} of ${counted(nodes.length, "node")}, so the rest is unknown`
+    : `${count(answering)} of ${counted(nodes.length, "node")} up, ${count(servingKernels)} of ${counted(kernels, "kernel")} serving`;
   if (verdict.textContent !== text) {
     verdict.textContent = text;
   }

@@ -56,6 +56,7 @@ export function drawTimeline(timeline) {
     ...(timeline.partial
       ? [note("This is only a part of the trace: it is too long, or its start is no longer kept.")]
       : []),
+    ...(Number.isNaN(floor) ? [] : [note("The floor is that of the network as it is now.")]),
     ...(timeline.unheard.length > 0 ? [note(unheardOf(timeline.unheard))] : []),
     html("div", { class: "wide" }, picture),
     html(
@@ -70,7 +71,7 @@ export function drawTimeline(timeline) {
 /** @param {string[]} nodes */
 function unheardOf(nodes) {
   const more = nodes.length > MOST_NAMED ? ` and ${nodes.length - MOST_NAMED} more` : "";
-  return `Spans may be missing from nodes that are silent or have restarted since: ${nodes.slice(0, MOST_NAMED).join(", ")}${more}.`;
+  return `Spans may be missing from nodes that dropped some, or are silent or have restarted since: ${nodes.slice(0, MOST_NAMED).join(", ")}${more}.`;
 }
 
 /**

@@ -41,11 +41,11 @@ export async function listTraces() {
   const list = find("#traces");
   // A list that changed while it was open would have the wrong one chosen.
   if (!list.matches(":focus")) {
-    const options = traces.map(({ id, vat, method, startMillis, tookMicros }) =>
+    const options = traces.map(({ id, vat, method, startMillis, tookMicros, whole }) =>
       html(
         "option",
         { value: id },
-        `${vat}.${method} · ${time(tookMicros)} · ${new Date(startMillis).toLocaleTimeString()}`,
+        `${vat}.${method} · ${whole ? "" : "at least "}${time(tookMicros)} · ${new Date(startMillis).toLocaleTimeString()}`,
       ),
     );
     const prompt = traces.length === 0 ? "No traces yet" : "Recent traces";

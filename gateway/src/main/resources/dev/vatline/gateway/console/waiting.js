@@ -31,8 +31,15 @@ function explain(promise) {
 
 /** @type {<T>(selector: string, path: string, draw: (answer: T) => Element[]) => Promise<void>} */
 const load = async (selector, path, draw) => {
-  find(selector).replaceChildren(note("Reading the kernels…"));
-  find(selector).replaceChildren(...(await ask(path).then(draw, (error) => [note(describe(error))])));
+  const reading = note("Reading the kernels…");
+  find(selector).replaceChildren(reading);
+  const asOf = note(`As it was at ${new Date().toLocaleTimeString()}.`);
+  const content = await ask(path).then(
+    (answer) => [...draw(answer), asOf],
+    (error) => [note(describe(error))],
+  );
+  // A later question has removed the note, and then this does nothing.
+  reading.replaceWith(...content);
 };
 
 /** @param {number[]} kernels */

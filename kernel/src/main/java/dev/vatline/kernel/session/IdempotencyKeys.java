@@ -1,12 +1,12 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.kernel.store.Leaps;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Leaps;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
@@ -43,7 +43,8 @@ public final class IdempotencyKeys {
     private final Continuations continuations;
     private final Protocol protocol;
 
-    public IdempotencyKeys(Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
+    public IdempotencyKeys(
+            Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
         this.store = store;
         expiry = new KeyExpiry(store, leaps, heap, continuations, protocol.clists, settings.idempotencyMillis());
         this.heap = heap;

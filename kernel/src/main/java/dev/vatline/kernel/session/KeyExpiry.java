@@ -1,11 +1,11 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.kernel.store.Leaps;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.store.Leaps;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;

@@ -15,6 +15,10 @@ import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The answer to an {@link AdminRequest}. */
@@ -74,22 +78,42 @@ public sealed interface AdminReply {
     record Chartered(Charter charter) implements AdminReply {}
 
     /** Spans, in the order of their starts. */
-    record Spans(List<TraceSpan> spans) implements AdminReply {
+    record Spans(List<TraceSpan> spans, List<Memory> memories) implements AdminReply {
         public static final int MAX_OF_TRACE = 1_000;
         public static final int MAX_REQUESTS = 50;
+
+        /** A node that answered has every span that started after this time. */
+        public record Memory(int node, long wholeSinceMicros) {}
+
+        /** The nodes that may have had spans of a trace which started then, and did not give them. */
+        public List<ClusterMap.Member> unheard(ClusterMap map, long startMicros) {
+            Set<Integer> whole = memories.stream()
+                    .filter(memory -> memory.wholeSinceMicros < startMicros)
+                    .map(Memory::node)
+                    .collect(Collectors.toSet());
+            return map.nodes().stream()
+                    .filter(node -> node.standing() != ClusterMap.Standing.REMOVED && !whole.contains(node.id()))
+                    .toList();
+        }
 
         /** The start of a trace, some outlines, or the newest requests, out of what several loops or nodes have. */
         public static Spans merge(AdminRequest request, List<? extends AdminReply> parts) {
             List<TraceSpan> all = parts.stream()
-                    .flatMap(part -> part instanceof Spans(List<TraceSpan> some) ? some.stream() : Stream.empty())
+                    .flatMap(part -> part instanceof Spans some ? some.spans.stream() : Stream.empty())
                     .sorted(Comparator.comparingLong(TraceSpan::startMicros))
                     .toList();
+            Map<Integer, Long> wholeSince = parts.stream()
+                    .flatMap(part -> part instanceof Spans some ? some.memories.stream() : Stream.empty())
+                    .collect(Collectors.toMap(Memory::node, Memory::wholeSinceMicros, Math::max, TreeMap::new));
             return new Spans(
                     switch (request) {
                         case AdminRequest.ReadTrace _ -> all.subList(0, Math.min(all.size(), MAX_OF_TRACE));
                         case AdminRequest.OutlineTraces _ -> TraceSpan.outlines(all.stream());
                         default -> all.subList(Math.max(0, all.size() - MAX_REQUESTS), all.size());
-                    });
+                    },
+                    wholeSince.entrySet().stream()
+                            .map(node -> new Memory(node.getKey(), node.getValue()))
+                            .toList());
         }
     }
 

@@ -63,6 +63,14 @@ public final class Health {
         return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
     }
 
+    /** Whether so few nodes answered that the others may be serving, out of the reach of the one that asked. */
+    public boolean mayBeCutOff() {
+        long members = map.nodes().stream()
+                .filter(node -> node.standing() != Standing.REMOVED)
+                .count();
+        return !isServing() && 2L * byNode.size() <= members;
+    }
+
     /** The tables of each kernel that is serving. */
     public List<Census> censuses() {
         return map.kernels().stream()
@@ -161,7 +169,10 @@ public final class Health {
         long stopped = map.liveKernels().stream()
                 .filter(seat -> lead(seat.kernel()) == null)
                 .count();
-        if (stopped > 0) {
+        if (mayBeCutOff()) {
+            consequences.add(
+                    "the node that was asked reaches too few to tell a cut from an outage, so ask another: the rest may be serving");
+        } else if (stopped > 0) {
             consequences.add("calls to the vats of %s wait with their senders until there is a leader"
                     .formatted(stopped == 1 ? "one kernel" : stopped + " kernels"));
         }

@@ -27,10 +27,12 @@ public final class Tracer {
     private int admitted;
     private long recorded;
     private long skipped;
+    private long wholeSinceMicros;
 
     public Tracer(Loop loop, long seed) {
         this.loop = loop;
         random = new SplittableRandom(seed);
+        wholeSinceMicros = loop.wallMicros();
     }
 
     /** Traces one in so many of the requests that come with no context, or none if that is zero. */
@@ -43,6 +45,11 @@ public final class Tracer {
     public void sampleNext(int requests) {
         wanted = requests;
         wantedUntilMillis = loop.steadyMillis() + 60_000;
+    }
+
+    /** It has every span that started after this time. Earlier ones it may have dropped, skipped or lost in a restart. */
+    public long wholeSinceMicros() {
+        return wholeSinceMicros;
     }
 
     /** The first spans of a trace that are still kept. */
@@ -86,6 +93,7 @@ public final class Tracer {
         }
         if (admitted == SPANS_PER_SECOND) {
             skipped++;
+            wholeSinceMicros = loop.wallMicros();
             return false;
         }
         admitted++;
@@ -99,7 +107,7 @@ public final class Tracer {
 
     void add(TraceSpan span) {
         if (latest.size() == KEPT_SPANS) {
-            latest.removeFirst();
+            wholeSinceMicros = Math.max(wholeSinceMicros, latest.removeFirst().startMicros());
         }
         latest.addLast(span);
         recorded++;

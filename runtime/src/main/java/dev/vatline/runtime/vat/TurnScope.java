@@ -1,7 +1,7 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.api.Failure;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;

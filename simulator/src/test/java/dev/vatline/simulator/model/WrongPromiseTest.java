@@ -50,7 +50,10 @@ class WrongPromiseTest {
 
         @Override
         public Promise<String> describe(Promise<List<Long>> amounts) {
-            return Promise.of(amounts.succeeded() ? amounts.get().toString() : amounts.failure().orElseThrow().type());
+            return Promise.of(
+                    amounts.succeeded()
+                            ? amounts.get().toString()
+                            : amounts.failure().orElseThrow().type());
         }
     }
 

@@ -9,16 +9,20 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.node.telemetry.Vitals;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -222,6 +226,44 @@ class TracingTest {
 
         assertThat(roundTrip.micros()).isBetween(80_000L, 80_100L);
         assertThat(operator.ask(new AdminRequest.Sound(3, 99))).isInstanceOf(AdminReply.Refused.class);
+    }
+
+    @Test
+    void aTraceIsWholeOnlyIfEveryNodeStillHasAllThatItRecordedSince() {
+        client.await(client.traced(SAMPLED, () -> west.next().next().count()));
+        long startMicros = spans().getFirst().startMicros();
+        assertThat(unheard(startMicros)).isEmpty();
+
+        world.node("west-0").crash();
+        world.node("west-0").restart();
+        world.run(Duration.ofSeconds(5));
+        client.await(client.traced(SAMPLED, west::count));
+        world.node("south-0").pause();
+
+        assertThat(unheard(startMicros)).containsExactly("west-0", "south-0");
+    }
+
+    @Test
+    void aNodeThatIsCutOffDoesNotReportAnOutage() {
+        var _ = world.network()
+                .partition(
+                        List.of(world.node("east-0").host()),
+                        world.nodes().stream().skip(1).map(SimulatedNode::host).toList());
+        world.run(Duration.ofSeconds(10));
+
+        AdminClient cutOff = world.operator("east").startingAt(List.of(Host.addressOf("east-0")));
+        Health health = new Health((AdminReply.Reports) world.await(cutOff.ask(new AdminRequest.Status())));
+
+        assertThat(health.mayBeCutOff()).isTrue();
+        assertThat(health.notices()).anyMatch(notice -> notice.contains("the rest may be serving"));
+        assertThat(new Operator(world, "west").health().mayBeCutOff()).isFalse();
+    }
+
+    private List<String> unheard(long startMicros) {
+        return ((AdminReply.Spans) operator.ask(new AdminRequest.ReadTrace(TRACE)))
+                .unheard(world.map(), startMicros).stream()
+                        .map(ClusterMap.Member::name)
+                        .toList();
     }
 
     private Hop create(String name, int kernel) {
