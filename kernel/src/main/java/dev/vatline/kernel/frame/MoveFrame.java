@@ -158,7 +158,7 @@ public sealed interface MoveFrame extends Frame
     default void writeFields(Encoder out) {
         switch (this) {
             case Detour it ->
-                it.frame.write(out.tag(0).name(it.vat).name(it.position).flag(it.isStranded));
+                it.frame.write(out.tag(it.isStranded ? 20 : 0).name(it.vat).name(it.position));
             case Queued it -> it.frame.write(out.tag(1).bytes(it.key));
             case Relayed it -> out.tag(2).number(it.kernel).name(it.position).name(it.earlier);
             case Reached it ->
@@ -177,7 +177,7 @@ public sealed interface MoveFrame extends Frame
             case Copied it -> out.tag(8).name(it.vat).list(it.rows, CopiedRow::write);
             case Answered it -> it.answer.writeFields(out.tag(9).name(it.ticket));
             case MergeFrame it -> it.writeMergeFields(out.tag(12));
-            case Undone it -> out.tag(11).name(it.vat).name(it.call).optional(it.row, (bytes, to) -> to.bytes(bytes));
+            case Undone it -> out.tag(21).name(it.vat).name(it.call).optional(it.row, (bytes, to) -> to.bytes(bytes));
             case Cut it ->
                 out.tag(13)
                         .name(it.vat)
@@ -190,10 +190,19 @@ public sealed interface MoveFrame extends Frame
     static MoveFrame readFields(Decoder in) {
         int tag = in.tag();
         return switch (tag) {
-            case 0 -> new Detour(in.name(), in.name(), in.flag(), readInner(in));
+            case 0, 20 -> new Detour(in.name(), in.name(), tag == 20, readInner(in));
             case 1 -> new Queued(in.bytes(), readInner(in));
             default -> readPlain(tag, in);
         };
+    }
+
+    /** Format 2 always has the failure's row, which starts with the vat and the call. */
+    private static Undone readFormerUndone(Decoder in) {
+        long vat = in.name();
+        byte[] row = in.bytes();
+        Decoder start = new Decoder(row);
+        var _ = start.name();
+        return new Undone(vat, start.name(), in.flag() ? row : null);
     }
 
     private static Frame readInner(Decoder in) {
@@ -214,7 +223,8 @@ public sealed interface MoveFrame extends Frame
             case 9 -> new Answered(in.name(), Answer.readFields(in));
             // Format 2 may have saved one that has no version.
             case 10, 13 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read), tag == 13 ? in.text() : "");
-            case 11 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
+            case 11 -> readFormerUndone(in);
+            case 21 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
             case 12 -> MergeFrame.readMergeFields(in);
             default -> throw Decoder.unknown("frame of a move", tag);
         };

@@ -33,6 +33,8 @@ public final class KernelRows {
             Space.AGENDA,
             Space.LINKS,
             Space.OUTBOXES,
+            Space.LEAVING_CHUNKS,
+            Space.ARRIVED_CHUNKS,
             Space.BLOB_PARTS,
             Space.BLOB_DRAFTS,
             Space.ARRIVALS,

@@ -101,10 +101,10 @@ public enum Space {
     STALLED_PROMISES(43),
     /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
     GAPS(44),
-    /** (number, index): a part of a blob that is stored in parts. */
-    BLOB_PARTS(45),
-    /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
-    BLOB_DRAFTS(46),
+    /** (peer and first sequence number, index): a part of a large bundle in {@link #OUTBOXES}. Only format 2 wrote these. */
+    LEAVING_CHUNKS(45),
+    /** (first position, index): a part of a bundle that had not all arrived. Only format 2 wrote these. */
+    ARRIVED_CHUNKS(46),
     /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
     SAVED_SIZES(47),
     /** (kernel, 0): an abandoned kernel, and whether frames still wait for its lost ones. */
@@ -144,7 +144,11 @@ public enum Space {
     /** (deadline, id): a merging kernel's alarm that came due before its last rows had arrived. */
     EARLY_ALARMS(65),
     /** (when it was set, id): a moved vat's timer that is due at the same instant as others. */
-    TIED_ALARMS(66);
+    TIED_ALARMS(66),
+    /** (number, index): a part of a blob that is stored in parts. */
+    BLOB_PARTS(67),
+    /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
+    BLOB_DRAFTS(68);
 
     private static final List<Space> BY_CODE = List.of(values());
 

@@ -89,6 +89,7 @@ public final class Links {
 
     /** Picks up where the last leader stopped. */
     public void resume() {
+        arrivedChunks.discardStored();
         List<Key> peers = marks.allKeys();
         // The allowance depends on how many there are.
         peers.forEach(key -> link((int) key.major()));
@@ -400,7 +401,7 @@ public final class Links {
     }
 
     List<Envelope> open(int receiver, Bundle bundle) {
-        return bundle.open(self, receiver);
+        return bundle.in(store.rows(), receiver).open(self, receiver);
     }
 
     /** How long frames to a kernel have waited with no acknowledgment of any. */

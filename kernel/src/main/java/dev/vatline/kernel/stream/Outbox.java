@@ -125,7 +125,12 @@ final class Outbox {
     /** Forgets the bundles that the peer has committed. */
     void acknowledge(long received, long passedThere) {
         while (acknowledged < received && bundle(acknowledged + 1).lastSequence() <= received) {
-            Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1));
+            Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1))
+                    .in(store.rows(), peer);
+            LeavingChunks chunks = bundle.formerChunks();
+            if (chunks != null) {
+                chunks.delete(store.rowsToChange());
+            }
             unsent.skip(bundle);
             acknowledged = bundle.lastSequence();
             backlogBytes -= bundle.sizeBytes();
@@ -142,7 +147,7 @@ final class Outbox {
     }
 
     private Bundle bundle(long firstSequence) {
-        return Objects.requireNonNull(bundles.peek(peer, firstSequence));
+        return Objects.requireNonNull(bundles.peek(peer, firstSequence)).in(store.rows(), peer);
     }
 
     /** Empties {@code arrays}, which are those that the frames mention. */

@@ -93,7 +93,7 @@ public final class MoveOut {
         move.walkedBytes = in.number();
         move.isRecorded = in.flag();
         move.unpassed = in.names();
-        move.objects = in.names();
+        move.objects = in.remaining() > 0 ? in.names() : move.objects;
         return move;
     }
 }
