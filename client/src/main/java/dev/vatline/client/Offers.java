@@ -8,6 +8,7 @@ import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.RemoteType;
+import java.lang.reflect.Proxy;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +29,12 @@ final class Offers {
 
     <R extends Remote> R export(Class<R> type, R object) {
         NameHandle known = References.handleOf(object);
+        if (known != null
+                && object instanceof Proxy
+                && RemoteType.exportedBy(object.getClass()).offersMoreThan(type)) {
+            throw new IllegalArgumentException(
+                    "a reference cannot be narrowed: export an object that passes calls on to it");
+        }
         return References.proxy(known == null ? scope.export(target(type, object)) : scope.own(known), type);
     }
 

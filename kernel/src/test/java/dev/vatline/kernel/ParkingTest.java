@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -187,6 +188,25 @@ class ParkingTest {
         assertThat(results)
                 .extracting(result -> ((Outcome.Failure) script.client.await(result)).type())
                 .containsExactly("VatEnded", "VatEnded");
+    }
+
+    @Test
+    void aTurnThatStoppedANodeIsRetriedOnlyByAnOperator() {
+        script.on("fatal", play -> {
+            if (isMended) {
+                script.seen.add("mended");
+            } else {
+                play.parks(Errors.stoppedNode("it could not be stopped", "vat ann"));
+            }
+        });
+        script.client.tell(ann, "fatal");
+        script.settle();
+        script.rig.machines.getFirst().crash(10);
+        script.settle();
+        assertThat(parked().attempts()).isOne();
+
+        mend();
+        assertThat(script.seen).containsExactly("mended");
     }
 
     @Test

@@ -87,7 +87,13 @@ public final class Node implements Acceptor {
         time = new ClusterTime(firstLoop);
         var incarnations = new Incarnations(self, machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
         control = new ControlPath(
-                machine.control(), self, incarnations, machine.dialer(), seeds.split(), this::takeFromControl);
+                machine.control(),
+                self,
+                incarnations,
+                machine.dialer(),
+                seeds.split(),
+                opener.culprits(),
+                this::takeFromControl);
         pasts = new KernelPasts(firstLoop, machine.storage());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
         var options = new PeerRouter.Options(
@@ -275,6 +281,8 @@ public final class Node implements Acceptor {
         public void received(Sender sender, PeerMessage.ForNode message) {
             switch (message) {
                 case PeerMessage.OfMap ofMap -> map.received(sender, ofMap);
+                // It comes only on the control path, which takes it itself.
+                case PeerMessage.Accusation _ -> {}
                 case PeerMessage.OfClocks ofClocks -> clocks.received(sender, ofClocks);
                 case PeerMessage.Ask(long id, byte[] request) -> {
                     sender.reply(new PeerMessage.Here(self.charter().version()));
@@ -391,7 +399,7 @@ public final class Node implements Acceptor {
                 leadership.rows().put(skip.key(), skip.value());
             }
             Kernel kernel = opener.open(id, leadership.rows(), tuning.kernel());
-            return new KernelDriver(id, kernel, leadership, loop, time, outlet, recorder);
+            return new KernelDriver(id, kernel, leadership, loop, time, outlet, recorder, opener.culprits()::stepEnded);
         }
 
         @Override

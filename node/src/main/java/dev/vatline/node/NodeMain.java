@@ -3,6 +3,7 @@ package dev.vatline.node;
 import dev.vatline.log.CheckpointTrial;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.fatal.LastResort;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,6 @@ public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
     private static final int EXIT_CANNOT_START = 1;
     private static final int EXIT_MISUSE = 2;
-    private static final int EXIT_CRASHED = 70;
 
     private NodeMain() {}
 
@@ -33,9 +33,10 @@ public final class NodeMain {
 
     /** Returns only when the node has been drained and removed. Throws if the map contradicts its file, or another process has its name. */
     public static void run(NodeConfig config) {
-        Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
+        LastResort resort = new LastResort();
+        Thread.setDefaultUncaughtExceptionHandler(resort);
         CheckpointTrial trial = CheckpointTrial.start(config.data());
-        try (NodeProcess process = NodeProcess.start(config)) {
+        try (NodeProcess process = NodeProcess.start(config, resort)) {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
             var over = new CompletableFuture<Optional<String>>();
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
@@ -51,15 +52,6 @@ public final class NodeMain {
                             : "{} has been removed from its cluster. If it held a kernel that was abandoned, {} may be all that is left of that",
                     config.name(),
                     config.data());
-        }
-    }
-
-    /** After an error that nothing expected, the state in memory cannot be trusted. The log can, and so can the peers. */
-    private static void crash(Thread thread, Throwable failure) {
-        try {
-            LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
-        } finally {
-            Runtime.getRuntime().halt(EXIT_CRASHED);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.fatal.LastResort;
 import dev.vatline.node.load.Cpu;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
@@ -16,6 +17,7 @@ import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.program.ClassPathProgram;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.vat.Code;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +54,7 @@ public final class NodeProcess implements AutoCloseable {
     private final @Nullable Exporter exporter;
     private boolean isClosed;
 
-    private NodeProcess(NodeConfig config, Tls tls, DataFolder folder) {
+    private NodeProcess(NodeConfig config, Tls tls, DataFolder folder, @Nullable LastResort resort) {
         this.folder = folder;
         Path conditions = config.conditions();
         Network network = new NettyNetwork(
@@ -79,7 +82,9 @@ public final class NodeProcess implements AutoCloseable {
         Code programs = new ClassPathProgram(loaderOf(config.programs()));
         Tuning tuning = config.tuning()
                 .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
-        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs), _ -> {});
+        Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
+        Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
+        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs, culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
@@ -99,12 +104,17 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
     public static NodeProcess start(NodeConfig config) {
+        return start(config, null);
+    }
+
+    /** @param resort for a node that has its process to itself */
+    static NodeProcess start(NodeConfig config, @Nullable LastResort resort) {
         HostSettings.requireStandard();
         Tls tls = config.readTls();
         Charter founding = config.founding();
         DataFolder folder = openData(config);
         try {
-            NodeProcess process = new NodeProcess(config, tls, folder);
+            NodeProcess process = new NodeProcess(config, tls, folder, resort);
             LOG.info(
                     "Node {} of cluster {} is listening on {}, with its data in {}",
                     config.name(),
@@ -175,14 +185,16 @@ public final class NodeProcess implements AutoCloseable {
                                 "cloud.region", config.region()));
     }
 
-    private static KernelOpener opener(Topology topology, Code programs) {
+    private static KernelOpener opener(Topology topology, Code programs, Culprits culprits) {
         VatRuntime runtime = new VatRuntime(
                 topology,
                 programs,
                 Executors.newSingleThreadExecutor(Thread.ofPlatform()
                         .name("vatline-program-loader")
                         .daemon()
-                        .factory()));
+                        .factory()),
+                culprits,
+                new SecureRandom());
         return KernelOpener.of(runtime);
     }
 

@@ -2,6 +2,7 @@ package dev.vatline.runtime;
 
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.host.KernelPrograms;
 import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.runtime.logging.VatLog;
@@ -12,6 +13,7 @@ import dev.vatline.runtime.program.Runaways;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.OutOfMemoryRetry;
 import java.time.Duration;
+import java.util.Random;
 import java.util.concurrent.Executor;
 
 /** What runs vats' code in one process. Kernels on different threads can share it. */
@@ -19,6 +21,8 @@ public final class VatRuntime {
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache;
+    private final Culprits culprits;
+    private final Random secrets;
     private final VatLog log = new VatLog();
     private final Runaways runaways = new Runaways();
 
@@ -32,14 +36,21 @@ public final class VatRuntime {
         this(topology, Code.of(classPath), loader);
     }
 
+    /** For a simulated process, which accuses no turn itself and must be repeatable. */
+    public VatRuntime(Topology topology, Code classPath, Executor loader) {
+        this(topology, classPath, loader, new Culprits(), new Random(0));
+    }
+
     /**
      * Also gives the whole process the time zone and locale that programs see.
      *
      * @param classPath for vats with no deployed program
      * @param loader checks and loads new jars while turns go on. Its threads must be platform threads.
      */
-    public VatRuntime(Topology topology, Code classPath, Executor loader) {
+    public VatRuntime(Topology topology, Code classPath, Executor loader, Culprits culprits, Random secrets) {
         HostSettings.standardize();
+        this.culprits = culprits;
+        this.secrets = secrets;
         this.cache = new ProgramCache(loader);
         this.topology = topology;
         this.classPath = classPath;
@@ -47,10 +58,18 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(Settings settings) {
-        Programs programs =
-                new KernelPrograms(topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
+        Programs programs = new KernelPrograms(
+                topology,
+                classPath,
+                cache,
+                Duration.ofMillis(settings.idempotencyMillis()),
+                () -> secrets.nextLong(1, Long.MAX_VALUE));
         Programs logged = TurnLog.around(runaways.around(programs), log);
-        return programs.runningWith(GuardedDelivery.around(new OutOfMemoryRetry(logged))::run);
+        return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
+    }
+
+    public Culprits culprits() {
+        return culprits;
     }
 
     public VatLog log() {

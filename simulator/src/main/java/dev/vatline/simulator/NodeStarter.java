@@ -99,7 +99,7 @@ final class NodeStarter {
         VatRuntime runtime =
                 new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
         logs.add(runtime.log());
-        return new KernelOpener(runtime.log(), (id, rows, settings) -> {
+        return new KernelOpener(runtime.log(), runtime.culprits(), (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(settings));
             Programs timed = programs.runningWith(delivery -> {

@@ -62,6 +62,16 @@ public interface Delivery {
     @Nullable
     Outcome outcome(long promise);
 
+    /** The number by which a program knows a step that it can cancel. No other step's can be guessed from it. */
+    default long timerOf(long step) {
+        return step;
+    }
+
+    /** The reverse of {@link #timerOf}. A number that it never gave is the id of no step. */
+    default long stepOf(long timer) {
+        return timer;
+    }
+
     /** A name that nothing has had before. */
     long fresh(Names.Kind kind);
 

@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 /** The failures that the kernel itself causes. Programs can rely on their types. */
 public final class Errors {
     private static final String ORIGIN = "kernel";
+    private static final String STOPPED_NODE = "StoppedNode";
 
     private Errors() {}
 
@@ -47,6 +48,16 @@ public final class Errors {
     public static Outcome.Failure failedByOperator(String reason, Outcome.Failure cause) {
         String message = reason + " (it was parked by " + cause.type() + ": " + cause.message() + ")";
         return new Outcome.Failure(Outcome.Certainty.THREW, "FailedByOperator", message, cause.origin());
+    }
+
+    /** For a turn that is parked without running. Only an operator has it run again. */
+    public static Outcome.Failure stoppedNode(String reason, String origin) {
+        return new Outcome.Failure(
+                Outcome.Certainty.NOT_RUN, STOPPED_NODE, "the turn was not run again, because " + reason, origin);
+    }
+
+    public static boolean isStoppedNode(Outcome.Failure failure) {
+        return failure.type().equals(STOPPED_NODE);
     }
 
     /** For a call that would have had to go to such a kernel. */

@@ -34,12 +34,22 @@ public interface Programs {
         return null;
     }
 
+    /** A number that no caller can guess, to seal a vat's timers. With zero they are not sealed. */
+    default long newSecret() {
+        return 0;
+    }
+
     /** These programs, with their turns run by {@code turns}. */
     default Programs runningWith(Function<Delivery, Turn> turns) {
         return new Programs() {
             @Override
             public Turn run(Delivery delivery) {
                 return turns.apply(delivery);
+            }
+
+            @Override
+            public long newSecret() {
+                return Programs.this.newSecret();
             }
 
             @Override

@@ -86,7 +86,7 @@ public final class ParkedTurns {
         return row != null;
     }
 
-    /** Has all the parked turns of a program run again, since its code may have changed. */
+    /** Has all the parked turns of a program run again, since its code may have changed, but for those that stopped a node. */
     public void retryAll(String program) {
         if (rows.size() > 0) {
             vats.post(Names.systemVat(store.kernel()), new Mail.RetryParked(program, Names.NONE));
@@ -99,6 +99,7 @@ public final class ParkedTurns {
         for (long id : ids) {
             Row row = rows.peek(0, id);
             if (row != null
+                    && !Errors.isStoppedNode(row.failure)
                     && vats.isOpen(row.vat)
                     && vats.edit(row.vat).program.equals(mail.program())) {
                 retry(id);

@@ -206,6 +206,15 @@ public final class Turns {
         }
     }
 
+    private static boolean savesStep(Turn turn) {
+        for (Act act : turn.acts()) {
+            if (act instanceof Act.Await || act instanceof Act.AwaitCut) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** What one turn can read, and what it may use. */
     private final class View implements Delivery, Rules.Rights {
         private final Vat vat;
@@ -228,6 +237,9 @@ public final class Turns {
 
         Turn run() {
             Turn turn = programs.run(this);
+            if (vat.timerSeal == null && Turns.savesStep(turn)) {
+                var _ = timerSeal();
+            }
             for (long promise : seenFailures) {
                 protocol.unseen.see(protocol.clists.use(vat.id, promise));
             }
@@ -358,6 +370,35 @@ public final class Turns {
             return outcome instanceof Outcome.Data(Value value) && !value.isInMemory()
                     ? new Outcome.Data(load(value))
                     : outcome;
+        }
+
+        @Override
+        public long timerOf(long step) {
+            TimerSeal seal = timerSeal();
+            return seal == null ? step : seal.seal(step);
+        }
+
+        @Override
+        public long stepOf(long timer) {
+            TimerSeal seal = timerSeal();
+            if (seal == null) {
+                return timer;
+            }
+            Continuation earlier = continuations.peek(vat.id, timer);
+            boolean isPlain = earlier != null
+                    && earlier.sinceMillis < seal.sinceMillis()
+                    && earlier.promises.length == 0
+                    && !earlier.isCall;
+            return isPlain ? timer : seal.open(timer);
+        }
+
+        /** A host gives its timers to nobody, and they can pass to its heir. */
+        private @Nullable TimerSeal timerSeal() {
+            if (vat.timerSeal == null && !Names.isHost(object())) {
+                long secret = programs.newSecret();
+                vat.timerSeal = secret == 0 ? null : new TimerSeal(secret, timeMillis());
+            }
+            return vat.timerSeal;
         }
 
         @Override

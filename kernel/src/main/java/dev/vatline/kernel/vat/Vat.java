@@ -3,9 +3,13 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Span;
+import org.jspecify.annotations.Nullable;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
 public final class Vat {
+    /** No flag has this value. */
+    private static final int HAS_SEAL = 2;
+
     public final long id;
     public final String name;
     public final String program;
@@ -25,6 +29,10 @@ public final class Vat {
     public boolean isScheduled;
     public boolean isEnding;
 
+    /** Made with its first step. */
+    @Nullable
+    TimerSeal timerSeal;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;
@@ -41,6 +49,9 @@ public final class Vat {
                 .number(answerBytes)
                 .flag(isScheduled)
                 .flag(isEnding);
+        if (timerSeal != null) {
+            timerSeal.write(out.number(0).tag(HAS_SEAL));
+        }
     }
 
     public static Vat read(Decoder in) {
@@ -52,7 +63,10 @@ public final class Vat {
         vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();
-        // The first release ended this row with what it guessed of the vat.
+        // The first release ended this row with what it guessed of the vat: a number, a flag and more.
+        if (in.remaining() > 0 && in.number() == 0 && in.tag() == HAS_SEAL) {
+            vat.timerSeal = TimerSeal.read(in);
+        }
         while (in.remaining() > 0) {
             in.tag();
         }

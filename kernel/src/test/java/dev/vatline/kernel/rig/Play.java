@@ -65,8 +65,12 @@ public final class Play {
 
     /** Undoes the turn, as a fault in the program would. */
     public void parks() {
+        parks(new Outcome.Failure(Outcome.Certainty.THREW, "Bug", "a fault", "test"));
+    }
+
+    public void parks(Outcome.Failure why) {
         isParked = true;
-        outcome = new Outcome.Failure(Outcome.Certainty.THREW, "Bug", "a fault", "test");
+        outcome = why;
     }
 
     public void returns(long reference) {

@@ -85,6 +85,7 @@ public final class KernelDriver {
     private final KernelClock clock;
     private final Outlet outlet;
     private final Recorder recorder;
+    private final Runnable afterStep;
     private final LoopPressure pressure;
 
     private final Gathering gathering = new Gathering();
@@ -114,7 +115,9 @@ public final class KernelDriver {
             Loop loop,
             ClusterTime time,
             Outlet outlet,
-            Recorder recorder) {
+            Recorder recorder,
+            Runnable afterStep) {
+        this.afterStep = afterStep;
         this.id = id;
         this.kernel = kernel;
         this.leadership = leadership;
@@ -310,6 +313,8 @@ public final class KernelDriver {
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             fail(e);
         }
+        // After any other error the process ends, and must still know which turn was running.
+        afterStep.run();
     }
 
     private void advance() {

@@ -6,6 +6,8 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.fatal.Culprit;
+import dev.vatline.runtime.fatal.Culprits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,7 +17,8 @@ import java.util.random.RandomGenerator;
 /**
  * Keeps a replica from being taken for dead because it is busy. It has a loop and connections of its own, which carry no
  * data and run no turn. While a kernel's loop is late, or its heartbeats wait behind data, this sends excuses in their
- * place. It sends nothing while all is well, and a process that is paused or gone sends no excuse.
+ * place. It sends nothing while all is well, and a process that is paused or gone sends no excuse. It also
+ * carries the accusations of turns that hold a loop for good.
  */
 public final class ControlPath implements Channels.Events {
     /** One kernel's loop, and how many ticks ago it was given a task that it has not run yet. */
@@ -33,6 +36,7 @@ public final class ControlPath implements Channels.Events {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
+    private final Culprits culprits;
     private final BiConsumer<Sender, PeerMessage.ForGroup> replicas;
     private final List<Watched> watched = new ArrayList<>();
     private List<Seat> seats = List.of();
@@ -46,7 +50,9 @@ public final class ControlPath implements Channels.Events {
             Incarnations incarnations,
             Dialer dialer,
             RandomGenerator random,
+            Culprits culprits,
             BiConsumer<Sender, PeerMessage.ForGroup> replicas) {
+        this.culprits = culprits;
         this.loop = loop;
         this.self = self;
         this.replicas = replicas;
@@ -87,6 +93,9 @@ public final class ControlPath implements Channels.Events {
         if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
             sender.reply(new PeerMessage.Excuse(excuse.group(), false));
         }
+        if (message instanceof PeerMessage.Accusation(Culprit culprit)) {
+            culprits.hear(culprit);
+        }
         if (message instanceof PeerMessage.ForGroup forGroup) {
             replicas.accept(sender, forGroup);
         }
@@ -99,6 +108,7 @@ public final class ControlPath implements Channels.Events {
         loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
         followCharter();
         seats.forEach(seat -> seat.holders().forEach(holder -> channels.warm(holder, Lane.CONTROL)));
+        culprits.tick(PeerPolicy.TICK_NANOS / 1_000_000).forEach(this::accuse);
         for (Watched each : watched) {
             if (each.lateTicks++ == 0) {
                 each.channels.loop.execute(() -> report(each));
@@ -106,6 +116,15 @@ public final class ControlPath implements Channels.Events {
                 excuse(each, _ -> true, false);
             }
         }
+    }
+
+    /** Tells all who could lead one of this node's kernels next. */
+    private void accuse(Culprit culprit) {
+        seats.stream()
+                .flatMap(seat -> seat.holders().stream())
+                .distinct()
+                .filter(holder -> holder != self.id())
+                .forEach(holder -> channels.send(holder, Lane.CONTROL, new PeerMessage.Accusation(culprit), false));
     }
 
     /** On the watched loop. */

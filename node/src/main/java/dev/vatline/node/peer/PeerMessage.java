@@ -7,6 +7,7 @@ import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.fatal.Culprit;
 import java.util.List;
 
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
@@ -117,6 +118,9 @@ public sealed interface PeerMessage {
      * @param isMutual whether they wait behind data for the receiver, which then cannot answer them either
      */
     record Excuse(int group, boolean isMutual) implements ForGroup {}
+
+    /** A turn has stopped the sender, or may have. Whoever leads its kernel next must know. */
+    record Accusation(Culprit culprit) implements ForNode {}
 
     record WhoLeads(int group) implements ForGroup {}
 
@@ -252,6 +256,7 @@ public sealed interface PeerMessage {
                                 packets,
                                 (packet, to) ->
                                         to.number(packet.from).number(packet.to).bytes(packet.message));
+            case Accusation(Culprit culprit) -> culprit.write(out.tag(58));
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
@@ -343,6 +348,7 @@ public sealed interface PeerMessage {
                 new Entrusted(
                         in.count(),
                         in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
+            case 58 -> new Accusation(Culprit.read(in));
             case 6 -> new Lossy();
             case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.flag(), LoadReport.read(in));
             case 8 -> new Fetch(in.number());

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs {
@@ -38,6 +39,7 @@ public final class KernelPrograms implements Programs {
     private final Code classPath;
     private final ProgramCache cache;
     private final Duration keyLifetime;
+    private final LongSupplier secrets;
     private final Function<TurnScope, Directory> directories = this::directory;
 
     /** A copy of the host's rows, which it has this forget when it changes one. */
@@ -46,7 +48,9 @@ public final class KernelPrograms implements Programs {
     /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
     private final Map<String, String> wanted = new HashMap<>();
 
-    public KernelPrograms(Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime) {
+    public KernelPrograms(
+            Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime, LongSupplier secrets) {
+        this.secrets = secrets;
 
         this.topology = topology;
         this.classPath = classPath;
@@ -91,6 +95,11 @@ public final class KernelPrograms implements Programs {
         return Values.message("audit", entry, new TurnScope(host));
     }
 
+    @Override
+    public long newSecret() {
+        return secrets.getAsLong();
+    }
+
     ProgramCache cache() {
         return cache;
     }
@@ -128,8 +137,9 @@ public final class KernelPrograms implements Programs {
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
 
-    private static TurnRunner runner(Delivery delivery, Installation installation, Code code) {
-        return new TurnRunner(new TurnScope(delivery).doubting(installation.doubtful()), code);
+    private static TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
+        return new TurnRunner(
+                new TurnScope(delivery).doubting(installation.doubtful()), jar.codeOf(delivery.program()));
     }
 
     private Installed installed(Delivery delivery) {

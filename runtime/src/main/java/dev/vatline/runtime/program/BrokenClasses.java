@@ -7,6 +7,7 @@ package dev.vatline.runtime.program;
  */
 final class BrokenClasses {
     private static final String PREFIX = "Could not initialize class ";
+    private static final int MAX_CAUSES = 8;
 
     private BrokenClasses() {}
 
@@ -16,6 +17,20 @@ final class BrokenClasses {
             Thread thread = Thread.currentThread();
             thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
         }
+    }
+
+    /** Whether a failure to link came of the stack or the heap, and would not happen again. */
+    static boolean wasCutShort(Throwable error) {
+        Throwable cause = error.getCause();
+        for (int depth = 0;
+                depth < MAX_CAUSES && cause != null && cause.getClass().getClassLoader() == null;
+                depth++) {
+            if (cause instanceof StackOverflowError || cause instanceof OutOfMemoryError) {
+                return true;
+            }
+            cause = cause.getCause();
+        }
+        return cause instanceof Meter.TurnAborted;
     }
 
     /** A class that fails for any other reason would fail on every node. */

@@ -31,6 +31,7 @@ public final class GuardedDelivery implements Delivery {
         // These classes must not be initialized by a turn that has used up the stack.
         Headroom.require();
         var _ = Meter.current();
+        var _ = BrokenClasses.wasCutShort(new Error());
         return delivery -> new GuardedDelivery(delivery).run(programs);
     }
 
@@ -75,6 +76,18 @@ public final class GuardedDelivery implements Delivery {
     public @Nullable Outcome outcome(long promise) {
         requireHeadroom();
         return read(() -> kernel.outcome(promise));
+    }
+
+    @Override
+    public long timerOf(long step) {
+        requireHeadroom();
+        return read(() -> kernel.timerOf(step));
+    }
+
+    @Override
+    public long stepOf(long timer) {
+        requireHeadroom();
+        return read(() -> kernel.stepOf(timer));
     }
 
     /** It only advances a counter, and a name that is skipped does no harm. */

@@ -49,8 +49,9 @@ public final class Guards {
                     "java/lang/reflect/Constructor",
                     "java/lang/reflect/Executable",
                     "java/lang/reflect/Method" -> REFLECTIVE_USES.contains(method) ? onReceiver : null;
-            case "java/lang/reflect/Field" ->
-                REFLECTIVE_USES.contains(method) || FIELD_USES.contains(method) ? onReceiver : null;
+            case "java/lang/reflect/Field" -> beforeFieldUse(method);
+            case "java/lang/ThreadLocal", "java/lang/InheritableThreadLocal" ->
+                method.equals("get") || method.equals("set") ? new Guard("useLocal", List.of(0)) : null;
             case "java/lang/Class" -> method.equals("newInstance") ? new Guard("construct", List.of(0)) : null;
             case "java/lang/invoke/MethodHandles$Lookup" -> beforeLookup(method);
             case "java/net/URL" -> method.equals("openStream") ? new Guard("open", List.of(0)) : null;
@@ -67,8 +68,20 @@ public final class Guards {
         };
     }
 
+    private static @Nullable Guard beforeFieldUse(String method) {
+        if (FIELD_USES.contains(method) && method.startsWith("set")) {
+            return new Guard("assign", List.of(0, 1));
+        }
+        return REFLECTIVE_USES.contains(method) || FIELD_USES.contains(method)
+                ? new Guard("reflect", List.of(0))
+                : null;
+    }
+
     private static @Nullable Guard beforeLookup(String method) {
-        if (method.startsWith("unreflect")) {
+        if (method.equals("unreflectSetter")) {
+            // It has a substitute.
+            return null;
+        } else if (method.startsWith("unreflect")) {
             return new Guard("reflect", List.of(1));
         } else if (method.equals("findConstructor")) {
             return new Guard("findConstructor", List.of(1, 2));
@@ -99,6 +112,24 @@ public final class Guards {
                             ? MethodType.methodType(void.class, code.getParameterTypes())
                             : "");
         }
+    }
+
+    public static void assign(Object field, @Nullable Object owner) {
+        reflect(field);
+        var _ = changeable(owner);
+    }
+
+    /** Reflection can set a final field. */
+    static @Nullable Object changeable(@Nullable Object owner) {
+        if (owner != null && ProgramLoader.isConstant(owner)) {
+            refuse("changing this " + owner.getClass().getSimpleName()
+                    + " is not allowed: a static field holds it, and vats cannot share mutable state");
+        }
+        return owner;
+    }
+
+    public static void useLocal(Object variable) {
+        LibraryLocals.note((ThreadLocal<?>) variable);
     }
 
     public static void construct(Object type) {

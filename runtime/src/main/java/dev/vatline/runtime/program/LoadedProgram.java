@@ -8,6 +8,7 @@ import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
+import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a deployed program: checked, metered and initialized, in a class loader of its own. */
 public final class LoadedProgram extends MeteredCode {
@@ -28,43 +31,110 @@ public final class LoadedProgram extends MeteredCode {
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
 
-    private record Classes(ProgramLoader loader, Code code) {
-        Classes(ProgramLoader loader) {
-            this(loader, Code.of(loader));
-        }
-    }
-
-    private final boolean hasLibraries;
-    private volatile Classes running;
+    private final ProgramLoader loader;
+    private final List<String> classNames;
+    private volatile @Nullable ProgramCopies copies;
+    private volatile boolean hasBrokenCallSite;
 
     private LoadedProgram(Jar jar) {
         super(TurnBudget.DEPLOYED);
         Map<String, ClassModel> models = jar.programClasses();
-        hasLibraries = !jar.libraries().isEmpty();
         SourceLines places = new SourceLines(models);
         Rewriter rewriter = new Rewriter(models, jar.libraries());
         new BytecodeCheck(models, rewriter, places).inspect();
         models.forEach((name, model) -> rewriter.addOwn(name, model, places));
-        ProgramLoader loader = new ProgramLoader(rewriter);
-        running = new Classes(loader);
+        loader = new ProgramLoader(rewriter);
         List<Class<?>> classes = new ArrayList<>();
-        Origins origins =
-                Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, loader, places))));
+        Origins origins = Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, places))));
         new Statics(loader, places, origins).check(classes);
         addDurableTypes(classes, places);
+        classNames = classes.stream().map(Class::getName).toList();
+        copies = jar.libraries().isEmpty() ? null : new ProgramCopies(this);
     }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
     public static LoadedProgram load(byte[] jar) {
-        // Initializers are the program's code. They must not act in the turn of the host that is checking them.
+        try {
+            return loadOnce(jar);
+        } catch (OutOfMemoryError _) {
+            // Another thread may have filled the heap, so that is not yet a reason to refuse a program.
+            System.gc();
+        }
+        try {
+            return loadOnce(jar);
+        } catch (OutOfMemoryError full) {
+            if (HeapGuard.isFull(0)) {
+                throw full;
+            }
+            throw new ProgramRefused("the jar cannot be loaded: an initializer asked for more memory than there is");
+        }
+    }
+
+    private static LoadedProgram loadOnce(byte[] jar) {
+        try {
+            return outsideTurn(() -> new LoadedProgram(new Jar(jar)));
+        } catch (IllegalArgumentException
+                | IndexOutOfBoundsException
+                | InaccessibleObjectException
+                | LinkageError error) {
+            throw new ProgramRefused("the jar has a class that cannot be loaded: " + error);
+        }
+    }
+
+    /** Initializers are the program's code. They must not act in the turn that has them run. */
+    private static <T> T outsideTurn(Supplier<T> loading) {
         CurrentTurn outer = CurrentTurn.set(null);
         try {
-            return new LoadedProgram(new Jar(jar));
-        } catch (IllegalArgumentException | IndexOutOfBoundsException | LinkageError error) {
-            throw new ProgramRefused("the jar has a class that cannot be loaded: " + error);
+            return Meter.current().unhurried(loading);
         } finally {
             CurrentTurn.set(outer);
+            LibraryLocals.clear();
         }
+    }
+
+    /** The code for one turn of a program that was deployed from this jar. With no library, its classes hold only constants. */
+    public Code codeOf(String program) {
+        if (copies == null && hasBrokenCallSite) {
+            // Threads that race each make one, and all but the last are used for one turn.
+            copies = new ProgramCopies(this);
+        }
+        ProgramCopies own = copies;
+        return own == null ? this : own.of(program);
+    }
+
+    @Override
+    public void endBudget() {
+        super.endBudget();
+        if (Meter.current().hasBrokenCallSite()) {
+            hasBrokenCallSite = true;
+        }
+    }
+
+    /** The same classes again. Should an initializer fail this time, they are initialized at their first use. */
+    ProgramLoader initializedCopy() {
+        return outsideTurn(() -> {
+            ProgramLoader copy = loader.afresh();
+            List<Class<?>> classes = new ArrayList<>();
+            try {
+                for (String name : classNames) {
+                    Class<?> type = Class.forName(name, false, copy);
+                    var _ = type.getDeclaredFields();
+                    startBudget();
+                    classes.add(Class.forName(name, true, copy));
+                    checkBudget();
+                    endBudget();
+                }
+                startBudget();
+                copy.share(SharedObjects.of(classes, copy));
+                return copy;
+            } catch (OutOfMemoryError full) {
+                throw full;
+            } catch (ClassNotFoundException | RuntimeException | Error _) {
+                return loader.afresh();
+            } finally {
+                endBudget();
+            }
+        });
     }
 
     public Collection<ObjectType> durableTypes() {
@@ -73,26 +143,6 @@ public final class LoadedProgram extends MeteredCode {
 
     @Override
     public Class<?> durableClass(String savedName) {
-        Class<?> type = firstDurableClass(savedName);
-        Classes classes = running;
-        return classes.loader.owns(type) ? type : classes.code.durableClass(type.getName());
-    }
-
-    /** A turn that was aborted inside a library or an initializer can leave a cache half changed, or a class broken. */
-    @Override
-    public void endBudget() {
-        super.endBudget();
-        if (hasLibraries && Meter.current().mayHaveAbortedIn(LoadedProgram::canChangeStatics)) {
-            running = new Classes(running.loader.afresh());
-        }
-    }
-
-    private static boolean canChangeStatics(StackTraceElement frame) {
-        return LibraryLoader.owns(frame)
-                || (ProgramLoader.owns(frame) && frame.getMethodName().equals("<clinit>"));
-    }
-
-    private Class<?> firstDurableClass(String savedName) {
         ObjectType type = durableTypes.get(savedName);
         if (type != null) {
             return type.type();
@@ -112,7 +162,7 @@ public final class LoadedProgram extends MeteredCode {
     }
 
     /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */
-    private Class<?> initialize(String internalName, ProgramLoader loader, SourceLines places) {
+    private Class<?> initialize(String internalName, SourceLines places) {
         String name = internalName.replace('/', '.');
         Meter meter = Meter.current();
         try {
@@ -126,7 +176,6 @@ public final class LoadedProgram extends MeteredCode {
             checkBudget();
             return type;
         } catch (OutOfMemoryError full) {
-            // Another thread may have filled the heap, so that is no reason to refuse a program.
             throw full;
         } catch (ClassNotFoundException | Error error) {
             Throwable cause = error.getClass() == ExceptionInInitializerError.class

@@ -22,7 +22,7 @@ public final class Meter {
     static final long MAX_ALLOCATED_BYTES =
             Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
 
-    static final com.sun.management.ThreadMXBean THREADS =
+    public static final com.sun.management.ThreadMXBean THREADS =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     static final String OVERFLOW = "it overflowed the stack";
@@ -79,6 +79,7 @@ public final class Meter {
     private TurnBudget budget = TurnBudget.CLASS_PATH;
     private volatile @Nullable Verdict verdict;
     private volatile boolean wasForced;
+    private volatile long overdueNanos;
 
     /** The steps so far are this, less {@link #untilCheck}. */
     private long stepsAtCheck;
@@ -91,6 +92,7 @@ public final class Meter {
     private volatile long excusedNanos;
 
     private boolean isHurried;
+    private boolean hasBrokenCallSite;
     private @Nullable TurnAborted aborted;
 
     private Meter() {}
@@ -111,10 +113,22 @@ public final class Meter {
             excusedNanos = 0;
         }
         aborted = null;
+        hasBrokenCallSite = false;
         budget = isHurried ? allowed.withTime(HURRIED_PROCESSOR_TIME) : allowed;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();
         turn = (turn + 1) | 1;
         Watchdog.wake();
+    }
+
+    /** Runs initializers, which get their whole time even on the way to a turn that is hurried. */
+    <T> T unhurried(Supplier<T> loading) {
+        boolean wasHurried = isHurried;
+        isHurried = false;
+        try {
+            return loading.get();
+        } finally {
+            isHurried = wasHurried;
+        }
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate")
@@ -135,6 +149,11 @@ public final class Meter {
 
     boolean isAborted() {
         return aborted != null;
+    }
+
+    /** The JVM remembers a failure to link a call for as long as its class is loaded. */
+    boolean hasBrokenCallSite() {
+        return hasBrokenCallSite;
     }
 
     boolean mayHaveAbortedIn(Predicate<StackTraceElement> code) {
@@ -218,6 +237,20 @@ public final class Meter {
             verdict = new Verdict(judged, reason);
         }
         return reason;
+    }
+
+    /** For how long the turn has gone on since it passed a limit. Pauses of the whole process are left out. */
+    public long overdueNanos() {
+        return overdueNanos;
+    }
+
+    /** On the watchdog's thread. */
+    void setOverdue(long nanos) {
+        overdueNanos = nanos;
+    }
+
+    boolean isTrusted() {
+        return budget.isTrusted();
     }
 
     /** On the watchdog's thread, while this one is suspended. */
@@ -331,6 +364,9 @@ public final class Meter {
             stop(new TurnAborted(OVERFLOW, error));
         } else if (error instanceof OutOfMemoryError) {
             stop(new TurnAborted("it asked for more memory than there is", error));
+        } else if (error instanceof BootstrapMethodError && BrokenClasses.wasCutShort(error)) {
+            hasBrokenCallSite = true;
+            stop(new TurnAborted("it ran out of stack or memory while a call was linked", error));
         } else if (error instanceof NoClassDefFoundError missing) {
             BrokenClasses.endNodeIfCausedByOne(missing);
         }

@@ -40,6 +40,8 @@ public final class ProgramCache {
                     get(digest, () -> jar);
                 } catch (ProgramRefused refusal) {
                     refused.put(digest, refusal);
+                } catch (RuntimeException | OutOfMemoryError | StackOverflowError _) {
+                    // This was only a head start. The turn that needs the jar meets the same, and reports it.
                 } finally {
                     loading.remove(digest);
                 }

@@ -25,6 +25,8 @@ final class ProgramLoader extends ClassLoader {
     private final Rewriter classes;
     private final LibraryLoader libraries;
 
+    private volatile Set<Object> constants = Set.of();
+
     ProgramLoader(Rewriter classes) {
         this(classes, new LibraryLoader(classes));
     }
@@ -51,6 +53,17 @@ final class ProgramLoader extends ClassLoader {
 
     boolean isOfLibrary(Class<?> type) {
         return libraries.equals(type.getClassLoader());
+    }
+
+    /** Takes the program's objects that all its vats see. */
+    void share(Set<Object> objects) {
+        constants = objects;
+    }
+
+    static boolean isConstant(Object object) {
+        return object.getClass().getClassLoader() instanceof ProgramLoader loader
+                && !loader.constants.isEmpty()
+                && loader.constants.contains(object);
     }
 
     /** A loader of the same classes, none of which has been initialized. */

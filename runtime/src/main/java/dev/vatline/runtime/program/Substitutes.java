@@ -5,8 +5,12 @@ import dev.vatline.runtime.logging.TurnLog;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +25,8 @@ import javax.xml.stream.XMLInputFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
+import org.slf4j.Marker;
+import org.slf4j.MarkerFactory;
 import org.xml.sax.SAXException;
 
 /** What a deployed program calls in place of the methods that would show it the node's loggers, loaders, settings or files. */
@@ -71,6 +77,27 @@ public final class Substitutes {
     @InPlaceOf(owner = java.util.logging.Logger.class, methods = "getLogger")
     public static java.util.logging.Logger javaUtilLogger(String name) {
         return Loggers.javaUtil(name);
+    }
+
+    /** SLF4J would keep each marker for as long as the node runs, and show it to every program. */
+    @InPlaceOf(owner = MarkerFactory.class, methods = "getMarker")
+    public static Marker marker(String name) {
+        return MarkerFactory.getDetachedMarker(name);
+    }
+
+    @InPlaceOf(owner = MethodHandles.Lookup.class, methods = "unreflectSetter")
+    public static MethodHandle setter(MethodHandles.Lookup lookup, Field field) throws ReflectiveOperationException {
+        Guards.reflect(field);
+        MethodHandle setter = lookup.unreflectSetter(field);
+        if (Modifier.isStatic(field.getModifiers())) {
+            return setter;
+        }
+        Class<?> owner = setter.type().parameterType(0);
+        // Adapting a shared handle to a program's class would have it remember that class.
+        MethodHandle check = MethodHandles.lookup()
+                .findStatic(Guards.class, "changeable", MethodType.genericMethodType(1))
+                .asType(MethodType.methodType(owner, owner));
+        return MethodHandles.filterArguments(setter, 0, check);
     }
 
     @InPlaceOf(owner = MDC.class, methods = "put")

@@ -18,6 +18,9 @@ final class Watch {
     private static final long MAX_EXCUSED_NANOS = 2_000_000_000;
     private static final Set<String> WARMING_METHODS =
             AllowList.words("", "loadClass linkCallSite linkDynamicConstant linkMethod");
+    private static final long MAX_GAP_NANOS = 100_000_000;
+    private static final long BRIEFLY_STILL_NANOS = 100_000_000;
+    private static final long LONG_STILL_NANOS = 1_500_000_000;
     private static final long NOT_READ = -1;
 
     private final Thread thread;
@@ -28,6 +31,8 @@ final class Watch {
     private long excusedNanos;
     private long waitedNanos;
     private long lookedAtNanos;
+    private long lookedProcessorNanos;
+    private long stillNanos;
     private @Nullable List<StackTraceElement> caller;
     private long callerSeenNanos;
 
@@ -46,11 +51,13 @@ final class Watch {
             turn = now;
             startedNanos = NOT_READ;
             caller = null;
+            meter.setOverdue(0);
             return Finding.BUSY;
         } else if (!Meter.isRunning(now)) {
             return Finding.IDLE;
         }
-        long nanos = usedNanos();
+        long passedNanos = passedNanos();
+        long nanos = usedNanos(passedNanos);
         if (startedNanos == NOT_READ) {
             startedNanos = nanos;
             excusedNanos = 0;
@@ -63,6 +70,9 @@ final class Watch {
         lookedNanos = nanos;
         String excess = meter.judge(
                 turn, nanos - startedNanos - excusedNanos, Meter.THREADS.getThreadAllocatedBytes(thread.threadId()));
+        if (excess != null) {
+            meter.setOverdue(meter.overdueNanos() + passedNanos);
+        }
         if (excess == null || !canStop) {
             return Finding.BUSY;
         }
@@ -70,14 +80,53 @@ final class Watch {
         return Finding.OVERDUE;
     }
 
-    /** Processor time, and time for which a library or class-path code has been seen to sleep or wait. */
-    private long usedNanos() {
+    /** The time since the last look. A longer gap was a pause of the whole process, and not the turn's doing. */
+    private long passedNanos() {
         long wallNanos = System.nanoTime();
-        if (startedNanos != NOT_READ && isWaiting()) {
-            waitedNanos += wallNanos - lookedAtNanos;
-        }
+        long passed = startedNanos == NOT_READ ? 0 : Math.min(wallNanos - lookedAtNanos, MAX_GAP_NANOS);
         lookedAtNanos = wallNanos;
-        return Meter.THREADS.getThreadCpuTime(thread.threadId()) + waitedNanos;
+        return passed;
+    }
+
+    /** Processor time, and time for which a library or class-path code has been seen to sleep, wait or block. */
+    private long usedNanos(long passedNanos) {
+        long processorNanos = Meter.THREADS.getThreadCpuTime(thread.threadId());
+        if (isWaiting()) {
+            waitedNanos += passedNanos;
+            stillNanos = 0;
+        } else if (processorNanos != lookedProcessorNanos || passedNanos == 0) {
+            stillNanos = 0;
+        } else {
+            stillNanos += passedNanos;
+            if (stillNanos >= BRIEFLY_STILL_NANOS && isBlocked()) {
+                waitedNanos += stillNanos;
+                stillNanos = 0;
+            }
+        }
+        lookedProcessorNanos = processorNanos;
+        return processorNanos + waitedNanos;
+    }
+
+    /**
+     * A thread that reads a socket or waits for a class's initializer is runnable, like one that waits for a processor.
+     * Only the length of its stillness tells them apart. A slow disk under the kernel's reads is not the turn's doing.
+     */
+    private boolean isBlocked() {
+        boolean isLong = stillNanos >= LONG_STILL_NANOS;
+        if (!isLong && !meter.isTrusted()) {
+            return false;
+        }
+        StackTraceElement[] stack = thread.getStackTrace();
+        return Stream.of(stack).anyMatch(SafePlaces::isProgram)
+                && !isReadingKernel(stack)
+                && (isLong
+                        || (stack[0].isNativeMethod() && stack[0].getClassName().startsWith("sun.nio.ch.")));
+    }
+
+    private static boolean isReadingKernel(StackTraceElement[] stack) {
+        return Stream.of(stack)
+                .anyMatch(frame -> frame.getClassName().equals(GuardedDelivery.class.getName())
+                        && frame.getMethodName().equals("read"));
     }
 
     private boolean isWaiting() {

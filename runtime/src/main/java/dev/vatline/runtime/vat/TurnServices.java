@@ -135,7 +135,7 @@ final class TurnServices extends CurrentTurn {
 
     @Override
     public void cancel(Timer timer) {
-        scope.add(new Act.Cancel(timer.id()), 0);
+        scope.add(new Act.Cancel(scope.delivery().stepOf(timer.id())), 0);
     }
 
     private Step step(Durable<?> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline) {
@@ -163,9 +163,9 @@ final class TurnServices extends CurrentTurn {
     }
 
     @SuppressWarnings("unchecked")
-    private static <S> Timer cancellable(Step step, Consumer<S> naming) {
+    private <S> Timer cancellable(Step step, Consumer<S> naming) {
         naming.accept((S) step.recorder());
-        return new Timer(step.id());
+        return new Timer(delivery.timerOf(step.id()));
     }
 
     private long mention(Remote reference) {

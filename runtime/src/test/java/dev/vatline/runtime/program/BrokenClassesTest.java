@@ -1,8 +1,12 @@
 package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,21 @@ class BrokenClassesTest {
         assertThat(endsNode(() -> fail(new NoClassDefFoundError("Could not initialize class java.util.Formatter"))))
                 .isFalse();
         assertThat(endsNode(() -> fail(new NoClassDefFoundError("app/Absent")))).isFalse();
+    }
+
+    /** A real overflow at just that depth could break this JVM's own classes. */
+    @Test
+    void aProgramWhoseCallSiteAnOverflowBrokeGetsNewClasses() {
+        LoadedProgram jar = LoadedProgram.load(
+                IsolationTest.program("if (count > 0) throw new BootstrapMethodError(new StackOverflowError());", ""));
+        Bench bench = new Bench(delivery -> new TurnRunner(new TurnScope(delivery), jar.codeOf("app")).run(_ -> null));
+        long app = bench.create("app.App");
+        for (int round = 0; round < 2; round++) {
+            Class<?> broken = jar.codeOf("app").durableClass("app.App");
+            assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("TurnAborted");
+            assertThat(jar.codeOf("app").durableClass("app.App")).isNotSameAs(broken);
+            assertThat(bench.ask(app, "count")).isEqualTo(0L);
+        }
     }
 
     private static boolean endsNode(Runnable use) throws InterruptedException {

@@ -11,10 +11,13 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** This JVM has 256 MiB, and exits if it runs out. */
 class ClassPathProgramTest {
@@ -74,6 +77,17 @@ class ClassPathProgramTest {
             assertThat(Thread.interrupted()).isFalse();
             assertThat(bench.ask(app, "count")).hasToString("0");
         }
+    }
+
+    /** Two threads that each start one of two initializers that need each other would wait for good. */
+    @Test
+    @ExpectedToFail("all of a node's threads share a class-path program's classes")
+    void threadsShareNoClassesSoTheirInitializersCannotDeadlock() throws Exception {
+        bench("", "", Duration.ofMinutes(1));
+        ClassPathProgram program = new ClassPathProgram(jar);
+        FutureTask<Class<?>> elsewhere = new FutureTask<>(() -> program.durableClass("app.App"));
+        Thread.ofPlatform().start(elsewhere);
+        assertThat(elsewhere.get()).isNotSameAs(program.durableClass("app.App"));
     }
 
     private Bench bench(String body, String members, Duration time) throws IOException {

@@ -11,17 +11,23 @@ import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.directory.HostDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.MarkerFactory;
 
 /** Real libraries, in deployed programs. Each sample's body is on line 4 of its source. */
+@Isolated
 class LibrariesTest {
     private static final List<Class<?>> GUAVA = List.of(
             com.google.common.base.Joiner.class,
@@ -36,6 +42,9 @@ class LibrariesTest {
             tools.jackson.databind.ObjectMapper.class,
             tools.jackson.core.JsonParser.class,
             com.fasterxml.jackson.annotation.JsonProperty.class);
+
+    private static final String CACHE =
+            "static final Supplier<List<Object>> SEEN = com.google.common.base.Suppliers.memoize(ArrayList::new);";
 
     private static final String CONVERSIONS = """
             public record Amount(String currency, BigDecimal amount) {}
@@ -222,6 +231,109 @@ class LibrariesTest {
                 .isEqualTo("1/1 1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"com.fasterxml.jackson", "tools.jackson"})
+    void aLibraryCannotChangeAConstant(String root) {
+        Bench bench = bench(root.startsWith("com") ? JACKSON_2 : JACKSON_3, root + ".databind.*", """
+                Limits limits = count == 1 ? new Limits(5) : ALL.get("usual");
+                JSON.readerForUpdating(limits).readValue("{\\"daily\\": 9}");
+                result = limits.daily;
+                """, """
+                static final ObjectMapper JSON = new ObjectMapper();
+                static final class Limits {
+                  @com.fasterxml.jackson.annotation.JsonProperty final long daily;
+                  Limits(long daily) { this.daily = daily; } }
+                static final Map<String, Limits> ALL = Map.of("usual", new Limits(1));
+                public Promise<String> other() { return Promise.of("" + ALL.get("usual").daily); }
+                """);
+        long app = bench.create("app.App");
+        assertThat(bench.ask(app, "run")).isEqualTo(9L);
+        assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("changing this Limits is not allowed");
+        assertThat(bench.ask(app, "other")).isEqualTo("1");
+    }
+
+    /** Threads that shared classes could each start one of two initializers that need each other, and wait for good. */
+    @Test
+    void programsAndThreadsShareNoClassesOfALibrary() throws Exception {
+        LoadedProgram jar = load(GUAVA, "", "result = SEEN.get().size(); SEEN.get().add(1);", CACHE);
+        Bench bench = bench(jar, "app");
+        long app = bench.create("app.App");
+        bench.ask(app, "run");
+        assertThat(bench.ask(app, "run")).isEqualTo(1L);
+
+        Bench rival = bench(jar, "rival");
+        assertThat(rival.ask(rival.create("app.App"), "run")).isEqualTo(0L);
+        FutureTask<Object> elsewhere = new FutureTask<>(() -> bench.ask(app, "run"));
+        Thread.ofPlatform().start(elsewhere);
+        assertThat(elsewhere.get()).isEqualTo(0L);
+    }
+
+    @Test
+    @ExpectedToFail("a library's static state is shared by a program's vats on one thread, and is not undone")
+    void aFailedTurnLeavesNothingInALibrary() {
+        Bench bench = bench(
+                GUAVA,
+                "",
+                "result = SEEN.get().size(); SEEN.get().add(1); if (result.equals(0)) throw new Refusal(\"no\");",
+                CACHE);
+        long app = bench.create("app.App");
+        for (int turn = 0; turn < 2; turn++) {
+            assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("no");
+        }
+    }
+
+    /** This JVM has 256 MiB, and exits if it runs out. */
+    @Test
+    void aCacheWithNoBoundIsDroppedBeforeItFillsTheHeap() {
+        Bench bench = bench(
+                GUAVA, "", "for (int i = 0; i < 100; i++) SEEN.get().add(new byte[10_000]); result = count;", CACHE);
+        long app = bench.create("app.App");
+        for (long turn = 1; turn <= 400; turn++) {
+            assertThat(bench.ask(app, "run")).isEqualTo(turn);
+        }
+    }
+
+    @Test
+    void classesThatAnAbortHasReplacedAreUnloaded() throws InterruptedException {
+        LoadedProgram jar = load(
+                JACKSON_2,
+                "com.fasterxml.jackson.databind.*",
+                "result = JSON.readValue(\"1e999999\", BigDecimal.class);",
+                "static final ObjectMapper JSON = new ObjectMapper();");
+        Bench bench = bench(jar, "app");
+        long app = bench.create("app.App");
+        var replaced = new WeakReference<>(jar.codeOf("app").durableClass("app.App"));
+        assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("TurnAborted");
+        bench.create("app.App");
+
+        // The JIT compiler holds a class while it works on it.
+        for (int tries = 0; tries < 300 && !replaced.refersTo(null); tries++) {
+            System.gc();
+            Thread.sleep(100);
+        }
+        assertThat(replaced.get()).isNull();
+    }
+
+    /** The table and the turn are each within the limit of 32 MiB, and together they are not. */
+    @Test
+    void initializersThatRunAgainAfterAnAbortAreNotChargedToATurn() {
+        Bench bench = bench(GUAVA, "", "result = Table.TEXT.length() + new byte[20 << 20].length;", """
+                static class Table { static final String TEXT = "" + new byte[20 << 20].length; }
+                public Promise<String> other() {
+                  return Promise.of(com.google.common.base.Strings.repeat("x", 1 << 30)); }
+                """);
+        long app = bench.create("app.App");
+        Object before = bench.ask(app, "run");
+        assertThatThrownBy(() -> bench.ask(app, "other")).hasMessageContaining("TurnAborted");
+        assertThat(bench.ask(app, "run")).isEqualTo(before);
+    }
+
+    @Test
+    void aMarkerIsNotKeptByTheNode() {
+        run(List.of(), "", "org.slf4j.MarkerFactory.getMarker(\"order 7\");", "");
+        assertThat(MarkerFactory.getIMarkerFactory().exists("order 7")).isFalse();
+    }
+
     /** A memoizing supplier stands for a cache inside a library, which no check can see. */
     @Test
     void cachesAreDroppedWhenATurnIsAbortedInALibraryAndAKeptTableIsUseless() {
@@ -335,6 +447,15 @@ class LibrariesTest {
     }
 
     private static Bench bench(List<Class<?>> libraries, String imports, String body, String members) {
+        return bench(load(libraries, imports, body, members), "app");
+    }
+
+    private static Bench bench(LoadedProgram jar, String program) {
+        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), jar.codeOf(program))
+                .run(scope -> new HostDirectory(scope, 0, program)));
+    }
+
+    private static LoadedProgram load(List<Class<?>> libraries, String imports, String body, String members) {
         Map<String, byte[]> files = new TreeMap<>(Jars.classes("""
                 %s interface Job extends Remote { Promise<Object> run() throws Exception; %s }
                 class App extends Durable<Void> implements Job { int count;
@@ -354,9 +475,7 @@ class LibrariesTest {
                     "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
         }
         libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
-        LoadedProgram program = LoadedProgram.load(Jars.zip(files));
-        return new Bench(delivery ->
-                new TurnRunner(new TurnScope(delivery), program).run(scope -> new HostDirectory(scope, 0, "app")));
+        return LoadedProgram.load(Jars.zip(files));
     }
 
     private static byte[] jarOf(Class<?> type) {

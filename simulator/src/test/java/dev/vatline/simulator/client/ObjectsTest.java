@@ -69,7 +69,7 @@ class ObjectsTest extends ClientTestBase {
 
         assertThatThrownBy(() -> client.export(Desk.Listener.class, editor))
                 .hasMessageContaining("already exported as Editor");
-        client.release(whole);
+        assertThatThrownBy(() -> client.export(Desk.Listener.class, whole)).hasMessageContaining("cannot be narrowed");
     }
 
     @Test

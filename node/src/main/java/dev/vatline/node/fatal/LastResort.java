@@ -1,0 +1,116 @@
+package dev.vatline.node.fatal;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.flow.PeerPolicy;
+import dev.vatline.runtime.fatal.Charge;
+import dev.vatline.runtime.fatal.Culprit;
+import dev.vatline.runtime.fatal.Culprits;
+import dev.vatline.runtime.fatal.RunningTurn;
+import dev.vatline.runtime.fatal.RunningTurns;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a node's process after an error that nothing expected, since the state in memory cannot be trusted. The log can,
+ * and so can the peers. It first says why, and tells them which turn was running, so that one turn cannot end them all.
+ */
+public final class LastResort implements Thread.UncaughtExceptionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
+    private static final int EXIT_CRASHED = 70;
+    private static final int RESERVE_BYTES = 512 << 10;
+    private static final long LAST_WORDS_NANOS = 3 * PeerPolicy.TICK_NANOS;
+
+    /** A deployed turn can allocate this much at most: an eighth to read its object, and an eighth to run. */
+    private static final long GUILTY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** Writing these needs no memory. */
+    private final byte[] heapIsFull = "ERROR Exiting, because the heap is full\n".getBytes(StandardCharsets.UTF_8);
+
+    private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
+    private final Thread starter = Thread.currentThread();
+    private final Runtime process = Runtime.getRuntime();
+
+    @SuppressWarnings("UnusedVariable") // It is let go to make room for the last words.
+    private volatile byte @Nullable [] reserve = new byte[RESERVE_BYTES];
+
+    private volatile RunningTurns running = new RunningTurns(null);
+    private volatile Culprits culprits = new Culprits();
+
+    /** Starts to watch the turns of a node that has locked this data folder. */
+    public Culprits watch(Path folder) {
+        SlateFile slate = SlateFile.open(folder);
+        running = new RunningTurns(slate);
+        culprits = new Culprits(running);
+        for (Culprit culprit : slate.found()) {
+            LOG.warn(
+                    "The last process ended during a turn of {}: {}",
+                    Names.show(culprit.object()),
+                    culprit.charge().reason());
+            culprits.inherit(culprit);
+        }
+        // A breakpoint holds a turn for as long as it likes.
+        if (ManagementFactory.getRuntimeMXBean().getInputArguments().stream().noneMatch(it -> it.contains("jdwp"))) {
+            Thread.ofPlatform().name("vatline-stuck-turns").daemon().start(new StuckTurns(running, culprits));
+        }
+        return culprits;
+    }
+
+    /** On the thread of a kernel that threw what it never should. Its next leader would do the same. */
+    public void kernelThrew(Throwable bug) {
+        blame(Thread.currentThread(), bug);
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+        if (!thread.equals(starter) && !thread.getName().startsWith("vatline-")) {
+            LOG.error("{}, which is no thread of the node's, ended with an error", thread.getName(), failure);
+            return;
+        }
+        try {
+            reserve = null;
+            if (failure instanceof OutOfMemoryError) {
+                sayHeapIsFull();
+            }
+            try {
+                LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
+            } finally {
+                if (blame(thread, failure)) {
+                    LockSupport.parkNanos(LAST_WORDS_NANOS);
+                }
+            }
+        } finally {
+            process.halt(EXIT_CRASHED);
+        }
+    }
+
+    /** Returns whether there is a turn to tell of. A full heap strikes whoever allocates next. */
+    private boolean blame(Thread thread, Throwable failure) {
+        boolean isAnyAccused = false;
+        for (RunningTurn turn : running.all()) {
+            boolean hasFilledHeap = failure instanceof OutOfMemoryError && turn.allocatedBytes() > GUILTY_BYTES;
+            if (hasFilledHeap || turn.thread().equals(thread)) {
+                Charge charge = hasFilledHeap ? Charge.FILLED_HEAP : turn.chargeOnFailure();
+                culprits.accuse(turn, charge);
+                LOG.error("That was during {}. The next leader will {} it", turn, charge.isProven() ? "park" : "try");
+                isAnyAccused = true;
+            }
+        }
+        return isAnyAccused;
+    }
+
+    private void sayHeapIsFull() {
+        try {
+            log.write(heapIsFull);
+        } catch (IOException _) {
+            // There is nowhere else to say it.
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.vatline.runtime.fatal;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accusations that one process knows of, and what its kernels do about them. A proven culprit is parked once in each
+ * leadership, so an operator's retry runs it. A suspect is tried, and is proven only if that try fails too. Any thread
+ * can use this.
+ */
+public final class Culprits {
+    /** How long a peer's accusation lasts after it was last repeated. An election takes seconds. */
+    private static final long HEARD_MILLIS = 60_000;
+
+    /** How long a node repeats what ended its last process. Its peers may be down as well. */
+    private static final long INHERITED_MILLIS = 600_000;
+
+    /** How long a node repeats an accusation that it has survived. */
+    private static final long WITNESSED_MILLIS = 10_000;
+
+    private static final class Known {
+        final Culprit culprit;
+        final boolean isOwn;
+        volatile long untilMillis;
+
+        /** The opening of a kernel that last acted on it. */
+        volatile @Nullable Object metIn;
+
+        Known(Culprit culprit, boolean isOwn) {
+            this.culprit = culprit;
+            this.isOwn = isOwn;
+        }
+    }
+
+    private final Map<Long, Known> known = new ConcurrentHashMap<>();
+    private final RunningTurns running;
+    private volatile long elapsedMillis;
+
+    /** For a process that accuses no turn itself. */
+    public Culprits() {
+        this(RunningTurns.UNWATCHED);
+    }
+
+    public Culprits(RunningTurns running) {
+        this.running = running;
+    }
+
+    /** Takes what the last process in this data folder was running when it ended. */
+    public void inherit(Culprit culprit) {
+        note(culprit, true, INHERITED_MILLIS);
+    }
+
+    public void hear(Culprit culprit) {
+        note(culprit, false, HEARD_MILLIS);
+    }
+
+    /** Accuses a turn that is running here. It is safe to repeat. */
+    public void accuse(RunningTurn turn, Charge charge) {
+        Culprit culprit = turn.accuse(charge);
+        note(culprit, true, WITNESSED_MILLIS).metIn = turn.opening();
+    }
+
+    /** Lets time pass, and returns the accusations that this node's peers should hear now. */
+    public List<Culprit> tick(long passedMillis) {
+        if (known.isEmpty()) {
+            return List.of();
+        }
+        long nowMillis = elapsedMillis + passedMillis;
+        elapsedMillis = nowMillis;
+        known.values().removeIf(each -> each.untilMillis < nowMillis);
+        return known.values().stream()
+                .filter(each -> each.isOwn)
+                .map(each -> each.culprit)
+                .toList();
+    }
+
+    /** Says that this thread's kernel has finished with the turns that it began. */
+    public void stepEnded() {
+        running.end();
+    }
+
+    /** For one opening of a kernel. */
+    public Programs around(Programs programs) {
+        RunningTurns.Opening opening = new RunningTurns.Opening();
+        return delivery -> run(programs, delivery, opening);
+    }
+
+    private Turn run(Programs programs, Delivery delivery, RunningTurns.Opening opening) {
+        Charge charge = known.isEmpty() ? null : meet(delivery, opening);
+        if (charge != null && charge.isProven()) {
+            running.end();
+            String origin = Names.isHost(delivery.object()) ? "the directory" : "vat " + delivery.vatName();
+            return TurnRunner.unreadable(new TurnScope(delivery), Errors.stoppedNode(charge.reason(), origin));
+        }
+        running.begin(delivery, opening, charge != null);
+        return programs.run(delivery);
+    }
+
+    /** The gravest charge against a turn that is still to be acted on. */
+    private @Nullable Charge meet(Delivery delivery, Object opening) {
+        Charge gravest = null;
+        for (Known each : known.values()) {
+            Culprit culprit = each.culprit;
+            if (!opening.equals(each.metIn)
+                    && culprit.object() == delivery.object()
+                    && culprit.messageHash()
+                            == Arrays.hashCode(delivery.message().bytes())) {
+                each.metIn = opening;
+                gravest = gravest != null && gravest.isProven() ? gravest : culprit.charge();
+            }
+        }
+        return gravest;
+    }
+
+    private Known note(Culprit culprit, boolean isOwn, long forMillis) {
+        return known.compute(culprit.id(), (_, earlier) -> {
+            Known entry = earlier == null ? new Known(culprit, isOwn) : earlier;
+            entry.untilMillis = elapsedMillis + forMillis;
+            return entry;
+        });
+    }
+}

@@ -1,0 +1,74 @@
+package dev.vatline.runtime.fatal;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.runtime.program.Meter;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** The turn that a thread began last. It counts as running while the kernel applies and saves its effects, too. */
+public final class RunningTurn {
+    private final RunningTurns.Desk desk;
+    private final Object opening;
+    private final String vatName;
+    private final long object;
+    private final byte[] message;
+    private final boolean isOnTrial;
+    private final long allocatedBeforeBytes;
+    private long firstId;
+
+    RunningTurn(RunningTurns.Desk desk, Delivery delivery, Object opening, boolean isOnTrial) {
+        this.desk = desk;
+        this.opening = opening;
+        this.isOnTrial = isOnTrial;
+        vatName = delivery.vatName();
+        object = delivery.object();
+        message = delivery.message().bytes();
+        allocatedBeforeBytes = Meter.THREADS.getCurrentThreadAllocatedBytes();
+    }
+
+    public Thread thread() {
+        return desk.thread;
+    }
+
+    /** For how long it has gone on since it passed a limit. */
+    public long overdueNanos() {
+        return desk.meter.overdueNanos();
+    }
+
+    public long threadProcessorNanos() {
+        return Meter.THREADS.getThreadCpuTime(desk.thread.threadId());
+    }
+
+    public long allocatedBytes() {
+        return Meter.THREADS.getThreadAllocatedBytes(desk.thread.threadId()) - allocatedBeforeBytes;
+    }
+
+    /** What can be said if its node or its kernel fails now, for no known reason. */
+    public Charge chargeOnFailure() {
+        return isOnTrial ? Charge.REPEATED : Charge.SUSPECTED;
+    }
+
+    @Override
+    public String toString() {
+        return "a turn of " + Names.show(object) + (Names.isHost(object) ? " in the directory" : " in vat " + vatName);
+    }
+
+    Object opening() {
+        return opening;
+    }
+
+    /** Writes it down, in case the process ends with no warning. */
+    void writeDown(Charge charge) {
+        desk.write(this, object, Arrays.hashCode(message), charge);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Each charge is another accusation.
+    synchronized Culprit accuse(Charge charge) {
+        if (firstId == 0) {
+            firstId = new SplittableRandom().nextLong(1, 1L << 62);
+        }
+        writeDown(charge);
+        return new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge);
+    }
+}

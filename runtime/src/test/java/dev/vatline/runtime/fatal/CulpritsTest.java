@@ -1,0 +1,112 @@
+package dev.vatline.runtime.fatal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Bench;
+import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One node's turn is accused, and another node leads next. */
+class CulpritsTest {
+    private static final long OBJECT = 401;
+
+    private static final class Leader implements RunningTurns.Slate {
+        final RunningTurns running = new RunningTurns(this);
+        final Culprits culprits = new Culprits(running);
+        final List<Charge> slate = new ArrayList<>();
+        int turns;
+        Bench kernel = open();
+
+        Bench open() {
+            Programs programs = culprits.around(_ -> {
+                turns++;
+                return new Turn(List.of(), Outcome.Data.NOTHING);
+            });
+            return new Bench(programs::run);
+        }
+
+        /** Fails in a turn, and tells another node. */
+        void fail(Leader next, Charge known) {
+            kernel.call(OBJECT, "open", 1);
+            RunningTurn turn = running.all().getFirst();
+            culprits.accuse(turn, known == null ? turn.chargeOnFailure() : known);
+            for (Culprit culprit : culprits.tick(100)) {
+                Encoder out = new Encoder();
+                culprit.write(out);
+                next.culprits.hear(Decoder.whole(out.finish(), Culprit::read));
+            }
+        }
+
+        boolean parks(long object, int argument) {
+            Turn turn = kernel.call(object, "open", argument);
+            culprits.stepEnded();
+            return turn.isParked();
+        }
+
+        @Override
+        public void write(int line, long object, int messageHash, Charge charge) {
+            slate.add(charge);
+        }
+
+        @Override
+        public void wipe(int line) {
+            slate.clear();
+        }
+    }
+
+    private final Leader first = new Leader();
+    private final Leader second = new Leader();
+    private final Leader third = new Leader();
+
+    @Test
+    void onlyTheStuckTurnIsParkedAndARetryRunsIt() {
+        first.fail(second, Charge.STUCK);
+
+        assertThat(second.parks(OBJECT, 2)).isFalse();
+        assertThat(second.parks(OBJECT + 4, 1)).isFalse();
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+        assertThat(second.turns).isEqualTo(2);
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+    }
+
+    @Test
+    void itIsParkedAgainIfTheLeadershipThatParkedItWasLost() {
+        first.fail(second, Charge.STUCK);
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+        second.kernel = second.open();
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+    }
+
+    @Test
+    void anOrdinaryCrashParksNothingEvenIfTheSameCallIsOftenRunning() {
+        first.fail(second, null);
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+        assertThat(second.slate).isEmpty();
+
+        second.fail(third, null);
+        assertThat(third.parks(OBJECT, 1)).isFalse();
+    }
+
+    @Test
+    void aSuspectThatFailsItsNextTryIsParked() {
+        first.fail(second, null);
+        assertThat(first.slate).containsOnly(Charge.SUSPECTED);
+        second.fail(third, null);
+
+        assertThat(second.slate).containsOnly(Charge.REPEATED);
+        assertThat(third.parks(OBJECT, 1)).isTrue();
+    }
+
+    @Test
+    void anAccusationIsForgotten() {
+        first.fail(second, Charge.STUCK);
+        assertThat(second.culprits.tick(61_000)).isEmpty();
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+    }
+}
