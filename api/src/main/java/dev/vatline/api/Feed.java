@@ -73,7 +73,9 @@ public final class Feed {
                     .map(slot -> slot.entry.orElseThrow())
                     .toList());
         }
-        Deferred<List<Entry<T>>> awaited = head.awaited.orElseGet(CurrentTurn.get()::newPromise);
+        // An operator may have broken the earlier one, or abandoned the kernel where it was made.
+        Deferred<List<Entry<T>>> awaited =
+                head.awaited.filter(earlier -> !earlier.promise().isSettled()).orElseGet(CurrentTurn.get()::newPromise);
         save(feed, new Head<>(after, head.last, Optional.of(awaited)));
         return awaited.promise();
     }

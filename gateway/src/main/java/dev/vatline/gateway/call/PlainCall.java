@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 /** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat. */
 public final class PlainCall {
     private static final int KEY_CHARS = KeyedCalls.KEY_CHARS;
+
+    /** What a host says of the request itself. Its other failures, such as a lost shard's, also come as thrown. */
+    private static final Set<String> REFUSALS = Set.of("KeyReused", "NotAllowed", "BadName", "Refusal", "TooLarge");
+
     private static final String ORIGIN = "gateway";
     private static final int MOST_HOPS = 1000;
     private static final String FORM = "send {\"vat\": NAME, \"method\": NAME, \"arguments\": [...]},"
@@ -127,14 +132,15 @@ public final class PlainCall {
             FrontDesk.Keyed results = keyed.get();
             answer(new Chain(results.first().orElse(null), results.last()));
         } else {
-            // What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run.
-            boolean isKeyLost = failure.type().equals("KeyLost");
-            boolean isRefused = (failure.certainty() == Certainty.THREW && !isKeyLost)
-                    || failure.type().equals("TooLarge");
-            Failure shown = Chain.with(isRefused ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
-            // A 502 would invite retries, one of which would run once the key is no longer refused.
-            call.reply().complete(isKeyLost ? show(410, shown) : show(shown));
+            call.reply().complete(showKeyFailure(failure));
         }
+    }
+
+    /** What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run. */
+    static HttpReply showKeyFailure(Failure failure) {
+        Failure shown = Chain.with(REFUSALS.contains(failure.type()) ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
+        // A 502 would invite retries, one of which would run once the key is no longer refused.
+        return failure.type().equals("KeyLost") ? show(410, shown) : show(shown);
     }
 
     private void answer(Chain chain) {

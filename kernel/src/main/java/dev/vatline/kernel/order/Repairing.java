@@ -11,6 +11,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,11 @@ public final class Repairing {
                 }
             }
             case Repair.DropCall(long vat, long call) -> tell(Fence.NONE, new MoveFrame.Undone(vat, call, null));
+            case Repair.Point(long vat, int home) -> {
+                if (!protocol.homes.isHere(vat)) {
+                    protocol.homes.point(vat, home, Position.NONE);
+                }
+            }
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
                 protocol.homes.remember(object, home);

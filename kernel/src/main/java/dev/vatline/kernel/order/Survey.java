@@ -69,7 +69,12 @@ public final class Survey extends Tally {
     private final Map<Long, Integer> ownedTickets = new TreeMap<>();
     private final Set<Long> usedTickets = new HashSet<>();
     private final Map<Repair.DropCall, Integer> keptCalls = new LinkedHashMap<>();
-    private final Set<Long> namedCalls = new HashSet<>();
+
+    /** By kept call: the kernel whose row or frame will list it or drop it. */
+    private final Map<Long, Integer> namedCalls = new HashMap<>();
+
+    /** The kernels that know of a surviving one where a vat has gone, each with that vat. */
+    private final Set<Key> pointers = new HashSet<>();
     /** Each connection's whole count, as a charge at the kernel that has it. */
     private final List<Charge> counts = new ArrayList<>();
 
@@ -129,6 +134,11 @@ public final class Survey extends Tally {
             redirects.put(new Key(id, key.major()), home);
             hinted(key.major(), home);
         });
+        Space.WHEREABOUTS.forEach(rows, (key, in) -> {
+            if (!abandoned.contains(Homes.Whereabouts.read(in).kernel)) {
+                pointers.add(new Key(id, key.major()));
+            }
+        });
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(rows, (key, in) -> {
@@ -157,8 +167,7 @@ public final class Survey extends Tally {
         routes.forEach(this::redirect);
         ownedTickets.keySet().removeAll(usedTickets);
         ownedTickets.forEach((ticket, id) -> add(id, new Repair.Disown(ticket)));
-        keptCalls.keySet().removeIf(kept -> namedCalls.contains(kept.call()));
-        keptCalls.forEach((drop, id) -> add(id, drop));
+        keptCalls.forEach(this::reviewKept);
         resolvers.finish(excessWeights(), links, paths, this::add);
         boolean mustWait = weigh();
         mustWait |= paths.finish(links.seams(), this::add);
@@ -210,7 +219,7 @@ public final class Survey extends Tally {
 
     @Override
     public void named(long continuation) {
-        namedCalls.add(continuation);
+        namedCalls.put(continuation, kernel);
     }
 
     @Override
@@ -361,6 +370,17 @@ public final class Survey extends Tally {
             awaited.computeIfAbsent(name, _ -> new ArrayList<>()).add(envelope);
         }
         return isAtHome;
+    }
+
+    private void reviewKept(Repair.DropCall kept, int home) {
+        Integer namer = namedCalls.get(kept.call());
+        if (namer == null) {
+            add(home, kept);
+        } else if (namer != home
+                && abandoned.contains(Names.maker(kept.vat()))
+                && pointers.add(new Key(namer, kept.vat()))) {
+            add(namer, new Repair.Point(kept.vat(), home));
+        }
     }
 
     private void charge(@Nullable Charge charge) {

@@ -57,12 +57,21 @@ record Builder(
         scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
         Promise<Remote> construction =
                 References.promise(scope.call(root, order.construction().unpack(scope)), Remote.class);
-        return waits.after(construction).constructed(References.proxy(root, Remote.class), construction);
+        return waits.after(construction)
+                .constructedAs(order.name(), References.proxy(root, Remote.class), construction);
     }
 
     Remote fetched(Order order, Promise<Void> program) {
         fetching.remove(order.program());
         return program.succeeded() ? build(order) : program;
+    }
+
+    /** If the shard that asked is lost, nothing else would hold the root until the vat has been given its name again. */
+    Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
+        boolean isShardLost = hosts.topology().isAbandoned(hosts.topology().kernelOfShard(hosts.shardNumber(name)));
+        return isShardLost && construction.succeeded()
+                ? waits.after(Relisting.REPAIR_POLL).constructedAs(name, root, construction)
+                : constructed(root, construction);
     }
 
     Remote constructed(Remote root, Promise<Remote> construction) {

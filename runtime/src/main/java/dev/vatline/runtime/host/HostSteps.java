@@ -69,6 +69,9 @@ interface HostSteps {
 
     Remote fetched(Order order, Promise<Void> program);
 
+    Remote constructedAs(String name, Remote root, Promise<Remote> construction);
+
+    /** Only formats 1 and 2 saved this. */
     Remote constructed(Remote root, Promise<Remote> construction);
 
     Promise<Void> awaitLoaded(List<String> digests);
@@ -84,6 +87,8 @@ interface HostSteps {
     Promise<Void> subscribeNow(String program, int kernel);
 
     Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes);
+
+    Promise<ProgramInfo> unstaged(String program, String cause);
 
     Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
 }

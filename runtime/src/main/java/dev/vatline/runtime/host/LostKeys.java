@@ -1,8 +1,10 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import java.time.Instant;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An abandoned kernel takes idempotency keys with it, so a retry would look new and run again. Until those keys would have
@@ -14,7 +16,7 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     private static final String REMEDY =
             " This lasts until its keys would have expired, or an operator runs `vatline abandon --forget-keys`";
 
-    /** Starts the wait, for the kernels that have just been abandoned. */
+    /** Starts the wait, for the kernels that have just been abandoned, or were by a release that had no such wait. */
     void start() {
         abandoned()
                 .filter(kernel -> !expiries.containsKey(kernel))
@@ -25,21 +27,27 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
         abandoned().forEach(kernel -> expiries.put(kernel, Instant.EPOCH));
     }
 
-    /** For a key that this shard does not have. */
-    void requireNewKey(String key) {
+    /** For a key that this shard does not have. A refusal must be returned, since throwing it would undo {@link #start}. */
+    @Nullable
+    Refusal refusalOfKey(String key) {
         if (mayHaveBeenLost(key)) {
-            throw new Refusals.KeyLost(
+            start();
+            return new Refusals.KeyLost(
                     "an abandoned kernel would have kept this key, so an earlier attempt may have run."
                             + " If none did, use another key." + REMEDY);
         }
+        return null;
     }
 
     /** For a session that is about to be made. {@code earlierKernel} is negative if this shard knows of none. */
-    void requireNewSession(String name, int earlierKernel) {
+    @Nullable
+    Refusal refusalOfSession(String name, int earlierKernel) {
         if (earlierKernel < 0 ? mayHaveBeenLost(name) : isInDoubt(earlierKernel)) {
-            throw new Refusals.KeyLost("an abandoned kernel may have had the session " + name
+            start();
+            return new Refusals.KeyLost("an abandoned kernel may have had the session " + name
                     + ", whose keyed requests would run again. If you have none to retry, use another name." + REMEDY);
         }
+        return null;
     }
 
     private boolean mayHaveBeenLost(String name) {

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.ProgramCache;
@@ -107,27 +108,52 @@ record Registry(
     }
 
     Promise<ProgramInfo> staged(String name, List<Promise<Void>> pushes) {
-        if (!pushes.stream().allMatch(Promise::succeeded)) {
-            // A kernel lacks the new version, so none may switch to it.
-            return switched(name, pushes);
-        }
         Registration at = registration(name);
+        Optional<Failure> failure = firstFailure(pushes);
+        if (failure.isPresent()) {
+            // A kernel lacks the new version, so none may switch to it, or run it for calls that the old cannot read.
+            programs.put(
+                    name,
+                    new Registration(at.digests(), at.current(), at.previous(), 0, true, at.kernels(), at.reach()));
+            return waits.after(pushToAll(name, at, false), null)
+                    .unstaged(name, failure.get().getMessage());
+        }
         int previous = at.staged() == at.current() ? at.previous() : at.current();
         programs.put(name, new Registration(at.digests(), at.staged(), previous, 0, true, at.kernels(), at.reach()));
         List<Promise<Void>> switches = pushToAll(name, at, false);
         return waits.after(switches, null).switched(name, switches);
     }
 
+    Promise<ProgramInfo> unstaged(String name, String cause) {
+        endChange(name);
+        return Promise.failed(
+                new Refusals.UpgradeRefused("the change did not reach every kernel, so repeat it: " + cause));
+    }
+
+    /** The version has changed even if this fails, so a plain rollback would now go the other way. */
     Promise<ProgramInfo> switched(String name, List<Promise<Void>> pushes) {
+        int version = endChange(name).current();
+        Optional<Failure> failure = firstFailure(pushes);
+        return failure.isEmpty()
+                ? info(name)
+                : Promise.failed(new Refusals.UpgradeRefused(
+                        "some kernel may not have switched to version %d, so run `vatline rollback %s --to %d`: %s"
+                                .formatted(version, name, version, failure.get().getMessage())));
+    }
+
+    private Registration endChange(String name) {
         Registration at = registration(name);
         programs.put(
                 name, new Registration(at.digests(), at.current(), at.previous(), 0, false, at.kernels(), at.reach()));
-        Optional<Failure> failure =
-                pushes.stream().flatMap(push -> push.failure().stream()).findFirst();
-        return failure.isEmpty()
-                ? info(name)
-                : Promise.failed(new Refusals.UpgradeRefused("the change did not reach every kernel, so repeat it: "
-                        + failure.get().getMessage()));
+        return at;
+    }
+
+    /** A kernel that has been abandoned runs nothing, so it needs no version. */
+    private static Optional<Failure> firstFailure(List<Promise<Void>> pushes) {
+        return pushes.stream()
+                .flatMap(push -> push.failure().stream())
+                .filter(failure -> !failure.type().equals(Errors.outcomeLost().type()))
+                .findFirst();
     }
 
     Promise<Void> subscribe(String name, int kernel) {

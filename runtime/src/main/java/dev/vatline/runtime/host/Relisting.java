@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Delivery.Resident;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.values.References;
 import dev.vatline.wire.Act;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,9 @@ record Relisting(
         Table<String, byte[]> jars,
         Hosts hosts,
         Waits waits) {
+    /** How often a step that waits for the last repair looks again. */
+    static final Duration REPAIR_POLL = Duration.ofSeconds(1);
+
     private static final int STEP_ROWS = 100;
     private static final int MOST_PROGRAMS = 10_000;
 

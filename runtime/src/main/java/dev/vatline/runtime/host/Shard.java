@@ -53,8 +53,6 @@ record Shard(
     /** Two vats that are each placed beside the other would otherwise wait for ever. */
     private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
 
-    private static final Duration REPAIR_POLL = Duration.ofSeconds(1);
-
     private static final int NOWHERE = -1;
 
     Remote find(String name, Reach reach) {
@@ -120,7 +118,7 @@ record Shard(
     Promise<Void> unregisterBuilt(String name, Reach reach) {
         if (hosts.topology().isRepairing()) {
             // The listing may name a kernel that the vat has left, and relisting could put an ended vat's name back.
-            return waits.after(REPAIR_POLL).unregisterBuilt(name, reach);
+            return waits.after(Relisting.REPAIR_POLL).unregisterBuilt(name, reach);
         }
         Remote root = findNow(name, reach);
         // Only a step that format 1 saved, which is in no queue, can find this.

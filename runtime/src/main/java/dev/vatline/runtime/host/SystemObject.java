@@ -2,6 +2,7 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
@@ -70,10 +71,9 @@ public final class SystemObject extends Reception {
     public Promise<Integer> holdSession(String holder, String name, int kernel) {
         requireHost();
         int earlier = sessions.getOrDefault(new SessionName(holder, name), -1);
-        if (earlier < 0 || hosts.topology().isAbandoned(earlier)) {
-            lostKeys().requireNewSession(name, earlier);
-        }
-        return listSession(holder, name, kernel);
+        boolean isNew = earlier < 0 || hosts.topology().isAbandoned(earlier);
+        Refusal refusal = isNew ? lostKeys().refusalOfSession(name, earlier) : null;
+        return refusal == null ? listSession(holder, name, kernel) : Promise.failed(refusal);
     }
 
     private Promise<Integer> listSession(String holder, String name, int kernel) {
@@ -96,8 +96,9 @@ public final class SystemObject extends Reception {
             KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
         requireHost();
         boolean isNew = !keyedCalls.containsKey(key);
-        if (isNew) {
-            lostKeys().requireNewKey(key.key());
+        Refusal refusal = isNew ? lostKeys().refusalOfKey(key.key()) : null;
+        if (refusal != null) {
+            return Promise.failed(refusal);
         }
         Keyed keyed = new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
         if (isNew) {
@@ -331,6 +332,11 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
+        return builder().constructedAs(name, root, construction);
+    }
+
+    @Override
     public Remote constructed(Remote root, Promise<Remote> construction) {
         return builder().constructed(root, construction);
     }
@@ -375,6 +381,11 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes) {
         return registry().staged(program, pushes);
+    }
+
+    @Override
+    public Promise<ProgramInfo> unstaged(String program, String cause) {
+        return registry().unstaged(program, cause);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,17 +25,40 @@ class RegistryTest {
         release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
         bench.call(HOST, "subscribe", "app", 1);
         bench.call(HOST, "subscribe", "app", 2);
+        List<?> before = install();
         Turn upgrading = release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE);
         Act.Await staged = Bench.acts(upgrading, Act.Await.class).getFirst();
         bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
         bench.settle(staged.promises()[1], new Outcome.Failure(Outcome.Certainty.NOT_RUN, "ConnectionCut", "", ""));
 
-        Turn abandoned = bench.resume(staged);
+        Turn unstaging = bench.resume(staged);
 
-        assertThat(Bench.acts(abandoned, Act.Send.class)).isEmpty();
+        assertThat(Bench.acts(unstaging, Act.Send.class)).hasSize(2);
+        assertThat(install()).as("version 1, and no other").isEqualTo(before);
+        Act.Await unstaged = Bench.acts(unstaging, Act.Await.class).getFirst();
+        Arrays.stream(unstaged.promises()).forEach(push -> bench.settle(push, Outcome.Data.NOTHING));
+        Turn abandoned = bench.resume(unstaged);
         assertThat(Bench.acts(abandoned, Act.Resolve.class).getFirst().outcome().toString())
                 .contains("did not reach every kernel", "ConnectionCut");
         assertThat(bench.ask(HOST, "listProgramsOfShard").toString()).contains("version=1", "changing=false");
+    }
+
+    @Test
+    void aRollbackThatFailsAfterItsSwitchNamesTheVersionToAskFor() {
+        release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
+        finish(release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE));
+        bench.call(HOST, "subscribe", "app", 1);
+        Act.Await staged = Bench.acts(bench.call(HOST, "revert", "app", null), Act.Await.class)
+                .getFirst();
+        bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
+        Act.Await switched = Bench.acts(bench.resume(staged), Act.Await.class).getFirst();
+        bench.settle(switched.promises()[0], new Outcome.Failure(Outcome.Certainty.NOT_RUN, "ConnectionCut", "", ""));
+
+        assertThat(Bench.acts(bench.resume(switched), Act.Resolve.class)
+                        .getFirst()
+                        .outcome()
+                        .toString())
+                .contains("vatline rollback app --to 1");
     }
 
     @Test
@@ -71,6 +95,13 @@ class RegistryTest {
 
         finish(release(first, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+    }
+
+    /** The method, the program, and its current and staged jars, as a kernel would be told to install them. */
+    private List<?> install() {
+        Act.Send install = Bench.acts(bench.call(HOST, "push", "app", 1, false), Act.Send.class)
+                .getFirst();
+        return ((List<?>) PlainValues.of(install.message())).subList(0, 4);
     }
 
     /** The last argument of what a kernel would be told to install. */

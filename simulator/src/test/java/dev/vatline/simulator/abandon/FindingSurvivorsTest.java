@@ -3,6 +3,8 @@ package dev.vatline.simulator.abandon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
@@ -86,6 +88,26 @@ class FindingSurvivorsTest {
         site.move("bob", NEWCOMER);
 
         assertThat(site.client.await(bob.writeKept("first"))).containsExactly("first");
+    }
+
+    /** The kernel where the call failed still has its record, and the vat has taken the call along. */
+    @Test
+    void aFailureThatIsLetGoAfterTheRepairsIsListed() {
+        Book book = site.book("book", 6);
+        site.move("book", 3);
+        Client caller = site.clientOn(1);
+        var _ = caller.await(caller.lookup("book", Book.class)).refuse();
+        world.settle();
+        site.move("book", 4);
+        site.abandonTheSouth();
+
+        caller.close();
+        world.settle();
+
+        assertThat(world.census())
+                .extracting(Census::failures, Census::continuations)
+                .containsExactly(1L, 1L);
+        assertThat(site.client.await(book.write("first"))).containsExactly("first");
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.base.Names;
+import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +60,30 @@ class NamesDuringRepairsTest {
         site.world.settle();
 
         site.client.await(site.client.create(name, Book.class, Blueprint.of(Site.Ledger.class)));
+        assertThat(site.failureOf(site.client.end(name))).isEmpty();
+    }
+
+    /** The order to build waits behind other requests, until its kernel has heard of the loss. */
+    @Test
+    void aVatThatIsBeingBuiltWhenItsShardIsAbandonedGetsItsName() {
+        Site site = new Site(World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .turnTimes(turn -> Duration.ofMillis(turn.object() == Names.host(1) ? 50 : 0))
+                .start());
+        String name = site.nameInShard(2);
+        for (int request = 0; request < 300; request++) {
+            var _ = site.client.lookup(site.nameInShard(1), Book.class);
+        }
+        var _ = site.client.create(
+                name, Book.class, Blueprint.of(Site.Ledger.class).onKernel(1));
+        site.world.run(Duration.ofSeconds(1));
+
+        site.loseTheSouth();
+        site.world.run(Duration.ofSeconds(20));
+        site.repair();
+
+        assertThat(site.world.census().vats()).isOne();
         assertThat(site.failureOf(site.client.end(name))).isEmpty();
     }
 

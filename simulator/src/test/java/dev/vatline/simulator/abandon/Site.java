@@ -5,6 +5,7 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
@@ -34,6 +35,8 @@ final class Site {
         Book whenOpen();
 
         void open();
+
+        Promise<Void> refuse();
 
         /** Writes in a book, and then sends it to wait in the keeper's promise. */
         Promise<Void> give(Book book, Book keeper);
@@ -70,6 +73,11 @@ final class Site {
         @Override
         public void open() {
             unopened.removeFirst().resolver().resolve(this);
+        }
+
+        @Override
+        public Promise<Void> refuse() {
+            throw new Refusal("no");
         }
 
         @Override

@@ -425,6 +425,29 @@ class AbandonTest {
         assertThat(keys).allMatch(name -> claim(small, "east", name).isEmpty());
     }
 
+    /** The last release ended its repairs without starting the wait. */
+    @Test
+    void theWaitForLostKeysStartsWithTheFirstRefusalIfNothingStartedIt() {
+        World small = World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, 60_000))
+                .start();
+        Client caller = small.client("east");
+        small.nodesIn("south").forEach(SimulatedNode::destroy);
+        small.run(Duration.ofSeconds(12));
+        assertThat(new SimulatedSalvage(small, "east").abandon("south")).isEqualTo(new AdminReply.Done());
+        new Operator(small, "east").amend(new Amendment.Repaired(List.of(2)));
+        small.settle();
+        List<String> keys =
+                IntStream.range(0, 12).mapToObj(number -> "key-" + number).toList();
+
+        assertThat(keys.stream().map(key -> callOnce(small, caller, key))).containsOnly("", "KeyLost");
+        small.run(Duration.ofSeconds(60));
+
+        assertThat(keys).allMatch(key -> callOnce(small, caller, key).isEmpty());
+    }
+
     private static String callOnce(World in, Client caller, String key) {
         // The message is ["held"].
         Packed message = new Packed(HexFormat.of().parseHex("816468656c64"), List.of());

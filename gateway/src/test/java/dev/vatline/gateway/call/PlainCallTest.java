@@ -1,0 +1,28 @@
+package dev.vatline.gateway.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Failure.Certainty;
+import dev.vatline.gateway.web.HttpReply;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlainCallTest {
+    /** The host that took the request has run, so whatever stops it from reaching the key's shard comes as thrown. */
+    @ParameterizedTest
+    @CsvSource({
+        "Abandoned, 502",
+        "Stranded, 502",
+        "ConnectionCut, 502",
+        "KeyLost, 410",
+        "KeyReused, 409",
+        "BadName, 422"
+    })
+    void aKeyedRequestIsCalledNotRunOnlyIfEveryAttemptIsRefused(String type, int status) {
+        Failure failure = new Failure(Certainty.THREW, type, "", "kernel");
+
+        assertThat(((HttpReply.Content) PlainCall.showKeyFailure(failure)).status())
+                .isEqualTo(status);
+    }
+}

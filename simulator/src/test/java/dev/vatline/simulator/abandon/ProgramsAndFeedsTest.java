@@ -1,0 +1,81 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Feed;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.programs.ShopJars;
+import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProgramsAndFeedsTest {
+    interface Hub extends Remote {
+        void post(String text);
+
+        Promise<List<Feed.Entry<String>>> postings(Feed.Position after);
+    }
+
+    static final class Postings extends Durable<Void> implements Hub {
+        private final Table<Long, Feed.Slot<String>> postings = table();
+
+        @Override
+        public void post(String text) {
+            Feed.append(postings, text);
+        }
+
+        @Override
+        public Promise<List<Feed.Entry<String>>> postings(Feed.Position after) {
+            return Feed.read(postings, after);
+        }
+    }
+
+    private final Site site = Site.small();
+    private final Client client = site.client;
+
+    /** The south is lost before, in or after either round. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60, 100, 140, 180, 220, 300})
+    void aRollbackThatWaitsForALostKernelEndsWithoutIt(int lostMillis) {
+        String program = site.nameInShard(0);
+        Blueprint shop = Blueprint.of("Shop").fromProgram(program);
+        client.await(client.frontDesk().deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        Till near = client.await(client.create("near", Till.class, shop.onKernel(0)));
+        client.await(client.create("far", Till.class, shop.onKernel(2)));
+        client.await(
+                client.frontDesk().deploy(program, ShopJars.SECOND, Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
+        var rollback = client.frontDesk().rollBack(program, Optional.empty());
+        site.world.run(Duration.ofMillis(lostMillis));
+
+        site.abandonTheSouth();
+
+        assertThat(client.await(rollback).version()).isOne();
+        assertThat(client.await(near.version())).startsWith("first");
+    }
+
+    @Test
+    void aFeedWhoseReaderWaitedInTheLostKernelCanBeWaitedForAgain() {
+        Hub hub = client.await(
+                client.create("hub", Hub.class, Blueprint.of(Postings.class).onKernel(2)));
+        var _ = hub.postings(Feed.Position.START);
+        site.move("hub", 0);
+        site.abandonTheSouth();
+        site.tools.start().run(true);
+
+        Promise<List<Feed.Entry<String>>> again = hub.postings(Feed.Position.START);
+        site.world.settle();
+        hub.post("news");
+
+        assertThat(client.await(again)).extracting(Feed.Entry::item).containsExactly("news");
+    }
+}
