@@ -10,6 +10,7 @@ import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -17,6 +18,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -131,6 +133,19 @@ class SessionsTest {
         script.rig.clock.runFor(SETTINGS.idempotencyMillis());
         callOnce();
         assertThat(script.seen).hasSize(3);
+    }
+
+    @Test
+    void aOneWayCallInARequestThatIsRefusedIsListed() {
+        Outcome.Failure refusal = client.refusal(
+                null,
+                new Act.Send(ann, value("pay"), Names.NONE),
+                new Act.Keep(Names.of(1, 1 << 20, Names.Kind.OBJECT)));
+
+        List<Unobserved> listed = new ArrayList<>();
+        script.rig.machines.get(0).use(kernel -> listed.addAll(kernel.failures()));
+        assertThat(listed).extracting(Unobserved::failure).containsExactly(refusal);
+        assertThat(script.seen).isEmpty();
     }
 
     @Test

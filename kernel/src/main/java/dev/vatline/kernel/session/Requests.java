@@ -5,6 +5,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Entry;
@@ -107,6 +108,10 @@ public final class Requests {
         }
         if (breach != null) {
             events.add(session, new Event.Refused(request.sequence(), breach));
+            if (request.acts().stream().anyMatch(act -> act instanceof Act.Send send && send.result() == Names.NONE)) {
+                // A one-way call has no result to fail, and its client may never ask whether it was saved.
+                protocol.replies.fail(Reply.NONE, breach.asNotRun());
+            }
         } else if (once != null && first != null) {
             keep(session, once.result());
         } else {

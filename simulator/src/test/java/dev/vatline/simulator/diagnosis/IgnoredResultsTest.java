@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's failure reaches its caller or the operator, and never both or neither. */
 class IgnoredResultsTest {
@@ -46,6 +47,9 @@ class IgnoredResultsTest {
 
         /** Keeps the result of a call for a while, and looks at it or not. */
         void callAndKeep(Till target, long number, Path path, Till far, int millis, boolean looks);
+
+        /** Does nothing with the result of a call but wait for it. */
+        Promise<Void> callAndAwait(Till target, long number);
 
         void keepOwnStep(long number);
 
@@ -88,6 +92,13 @@ class IgnoredResultsTest {
         @Override
         public void callAndKeep(Till target, long number, Path path, Till far, int millis, boolean looks) {
             after(Duration.ofMillis(millis)).letGo(target.take(number, path, far), looks);
+        }
+
+        @Override
+        public Promise<Void> callAndAwait(Till target, long number) {
+            Promise<Long> result = target.take(number, Path.DIRECT, target);
+            after(result).letGo(result, true);
+            return Promise.done();
         }
 
         @Override
@@ -234,6 +245,19 @@ class IgnoredResultsTest {
         client.release(deferred.resolver());
         world.settle();
         assertThat(deferred.promise().failure().map(Failure::type)).contains("ResolverDropped");
+    }
+
+    @Test
+    @ExpectedToFail("a result that is only awaited has no place that could be told that nobody will look")
+    void aFailureIsListedIfItsCallerIsEndedWhileItWaits() {
+        world.network().freeze(world.leaderOf(6).host(), world.leaderOf(0).host());
+        client.await(near.callAndAwait(far, 1));
+        client.end("near");
+        world.runUntil(() -> world.kernel(0).census().continuations() == 0);
+        world.heal();
+        world.settle();
+
+        assertThat(listed()).hasSize(1);
     }
 
     @Test

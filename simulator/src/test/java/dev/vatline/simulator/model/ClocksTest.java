@@ -237,19 +237,20 @@ class ClocksTest {
     @Test
     void aKeyOutlastsAJumpThatIsBelievedAndExpiresAfterADayHasBeenMeasured() {
         start(threeNodes().nodesPerRegion(1).replicas(1));
+        client.await(client.once("invoice-2", () -> desk.note("never repeated")));
         world.skip(Duration.ofHours(10));
+        client.await(pay());
         world.node("east-0").setClockError(TWO_DAYS);
         world.run(Duration.ofSeconds(45));
-        client.await(pay());
+        client.await(desk.note("saved with the time"));
         outage(Duration.ZERO);
         world.node("east-0").restart();
-        world.skip(Duration.ofHours(13));
-        client.await(pay());
-        assertThat(notes()).containsOnlyOnce("paid");
+        world.skip(Duration.ofHours(15));
 
-        world.skip(Duration.ofHours(2));
         client.await(pay());
-        assertThat(notes()).filteredOn("paid"::equals).hasSize(2);
+        client.await(client.once("invoice-2", () -> desk.note("never repeated")));
+        assertThat(notes()).containsOnlyOnce("paid");
+        assertThat(notes()).filteredOn("never repeated"::equals).hasSize(2);
     }
 
     @Test
@@ -262,6 +263,22 @@ class ClocksTest {
         world.run(Duration.ofSeconds(10));
 
         assertThat(notes()).containsExactly("paid");
+    }
+
+    @Test
+    @ExpectedToFail("a single replica is not deposed, so nothing has it compare clocks before its next round")
+    void aSingleReplicaThatWasSuspendedWithBothItsClocksFiresNoTimerEarly() {
+        start(threeNodes().replicas(1));
+        world.run(Duration.ofSeconds(11));
+        world.node("east-0").pause();
+        world.node("east-1").setClockError(TWO_DAYS);
+        world.node("east-2").setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(2));
+        world.node("east-0").resume();
+        desk.remind("tomorrow", Duration.ofDays(1));
+        world.run(Duration.ofSeconds(45));
+
+        assertThat(notes()).noneMatch(note -> note.startsWith("tomorrow"));
     }
 
     /** The first release left a kernel so after its leader's clock had been ahead. */
