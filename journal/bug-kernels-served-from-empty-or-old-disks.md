@@ -11,6 +11,7 @@ If a peer noticed, three replicas only reopened in turn for ever, and `abandon` 
 - Leaders report their commit index as they check in. One that is elected behind that, or that a peer contradicts, refuses to serve (`HistoryCheck`). A deposed leader sees the same signs, so it first stands again and must win the very next term.
   The refusal is a row of the kernel, so it holds for every replica, and goes when the latest folders are put back.
 - An override lifts a refusal that only the keepers caused. One that a peer caused stays, because the link's numbers no longer agree, and `abandon` now takes that kernel.
+- A replica that has seen a commit never founds its group, even if its folder vanishes while it runs.
 - A copy that has commits which its group lacks is set aside as `damaged-*`.
 
 An explicit first start would also cover a cluster that loses every disk at once. It was not taken, since it changes how every cluster is founded.

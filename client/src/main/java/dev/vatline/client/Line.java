@@ -159,6 +159,11 @@ final class Line implements Connection.Listener {
     }
 
     @Override
+    public boolean trusts(String node) {
+        return route.mapVersion() == 0 || !route.map().hasRemoved(node);
+    }
+
+    @Override
     public void closed(Connection from, String reason) {
         if (!from.equals(connection)) {
             return;

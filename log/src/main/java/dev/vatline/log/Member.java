@@ -306,7 +306,7 @@ final class Member {
         try {
             raft.receive(member, append);
         } catch (DivergedException e) {
-            throw new DamageException(String.valueOf(e.getMessage()));
+            throw new DamageException(String.valueOf(e.getMessage()), e);
         }
         if (append.term() == raft.term()) {
             floor.heardOfCommit(append.commitIndex());

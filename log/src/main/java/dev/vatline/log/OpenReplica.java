@@ -158,6 +158,11 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void setMajorityMayFound(boolean may) {
+        context.wishes().setMajorityMayFound(may);
+    }
+
+    @Override
     public void setPreferredLeader(int member) {
         context.wishes().setPreferredLeader(member);
     }
@@ -356,6 +361,9 @@ final class OpenReplica implements Replica {
         scope.close(then);
         if (ended instanceof Serving(Member member)) {
             memory = new Memory(member.pledge(), member.synced());
+            if (member.status().commitIndex() > 0) {
+                context.wishes().begin();
+            }
             member.stop();
         }
     }

@@ -116,6 +116,12 @@ public interface Replica {
      */
     void setMayFound(boolean mayFound);
 
+    /**
+     * States whether most of the founders may hold the first election without the rest. Only a witness outside the group can
+     * allow that, by knowing that it has never confirmed anything.
+     */
+    void setMajorityMayFound(boolean may);
+
     /** Whenever this replica leads, it hands over to this member once that has kept up for a while. */
     void setPreferredLeader(int member);
 

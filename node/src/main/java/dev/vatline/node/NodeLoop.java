@@ -181,7 +181,7 @@ final class NodeLoop implements PeerRouter.Listener {
         MapLeader keeper = replicas.mapLeader();
         return new NodeReport(
                 self.id(),
-                self.charter().version(),
+                self.savedVersion(),
                 clients.attached(),
                 peers.channels().connections(),
                 peers.channels().packetsSent(),

@@ -19,6 +19,11 @@ public interface Connection {
             return true;
         }
 
+        /** Whether a node that was dialled may be sent anything, by the name in its certificate. Any thread may ask. */
+        default boolean trusts(String node) {
+            return true;
+        }
+
         /** Called once, also when the connection could not be made. */
         void closed(Connection connection, String reason);
     }

@@ -14,6 +14,7 @@ public final class DesiredMembers {
     private long mapVersion;
     private boolean mayFound = true;
     private boolean hasBegun;
+    private boolean majorityMayFound;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -85,6 +86,14 @@ public final class DesiredMembers {
 
     public void setMayFound(boolean mayFound) {
         this.mayFound = mayFound;
+    }
+
+    boolean majorityMayFound() {
+        return majorityMayFound && mayFound();
+    }
+
+    public void setMajorityMayFound(boolean may) {
+        majorityMayFound = may;
     }
 
     public int preferredLeader() {

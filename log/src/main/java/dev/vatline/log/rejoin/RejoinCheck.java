@@ -31,6 +31,7 @@ public final class RejoinCheck {
     private Set<Integer> removed = Set.of();
     private long mapVersion;
     private boolean mayFound = true;
+    private boolean majorityMayFound;
 
     /** @param own what this replica has, with a nonce that it has never used */
     public RejoinCheck(int self, Answer own, Peers peers) {
@@ -48,6 +49,7 @@ public final class RejoinCheck {
         removed = wishes.removed();
         mapVersion = wishes.mapVersion();
         mayFound = wishes.mayFound();
+        majorityMayFound = wishes.majorityMayFound();
         NavigableSet<Integer> asked = new TreeSet<>(required());
         asked.addAll(wanted);
         asked.addAll(leaving);
@@ -81,7 +83,9 @@ public final class RejoinCheck {
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
     public List<Integer> awaited() {
-        return answers.leader().filter(this::showsNoVote).isPresent()
+        boolean canFound =
+                majorityMayFound && answers.showNoEntries() && own.members().isMajority(answers::has);
+        return canFound || answers.leader().filter(this::showsNoVote).isPresent()
                 ? List.of()
                 : required().stream().filter(member -> !answers.has(member)).toList();
     }

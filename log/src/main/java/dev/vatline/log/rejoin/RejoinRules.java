@@ -52,7 +52,11 @@ public final class RejoinRules implements ElectionRules {
     /** The founders without whom this replica cannot win the group's first election. */
     public List<Integer> absentFounders() {
         LogPosition last = disk.log().last();
-        if (last.term() > 0 || floor.isAbove(last) || floor.wasOverridden() || !voters().contains(self)) {
+        if (last.term() > 0
+                || floor.isAbove(last)
+                || floor.wasOverridden()
+                || desired.majorityMayFound()
+                || !voters().contains(self)) {
             return List.of();
         }
         return firstElection.absent(otherVoters(), disk.pledge().term());

@@ -21,6 +21,7 @@ public record Shift(Seat seat, int from, int to) {
         List<Integer> leaving = new ArrayList<>(seat.leaving());
         if (copies()) {
             replicas.set(replicas.indexOf(from), to);
+            leaving.remove(Integer.valueOf(to));
             leaving.add(from);
         } else {
             Collections.swap(replicas, replicas.indexOf(from), replicas.indexOf(to));

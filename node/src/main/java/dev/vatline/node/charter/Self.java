@@ -22,12 +22,15 @@ public final class Self implements Topology {
 
     private final String name;
     private volatile Known known;
+    private volatile long savedVersion;
+    private volatile boolean knowsTokens = true;
     private volatile String configuredRegion = "";
     private Consumer<String> whenMisplaced = _ -> {};
 
     public Self(String name, Charter charter) {
         this.name = name;
         known = know(name, charter);
+        savedVersion = charter.version();
     }
 
     public String name() {
@@ -48,17 +51,20 @@ public final class Self implements Topology {
     public synchronized void requireRegion(String region, Consumer<String> otherwise) {
         configuredRegion = region;
         whenMisplaced = otherwise;
-        checkRegion();
+        agreesWith(charter());
     }
 
-    private synchronized void checkRegion() {
-        Member member = map().named(name);
-        if (member != null && !member.region().equals(configuredRegion)) {
+    /** Whether a charter has this node in the region of its configuration. If not, that is reported. */
+    public synchronized boolean agreesWith(Charter charter) {
+        Member member = charter.map().named(name);
+        if (member != null && !configuredRegion.isEmpty() && !member.region().equals(configuredRegion)) {
             whenMisplaced.accept(
                     ("%1$s has the region %2$s in its configuration, but was added to the region %3$s. If the file"
                                     + " is wrong, correct it. If not, run `vatline nodes drain %1$s` and add the machine under a new name")
                             .formatted(name, configuredRegion, member.region()));
+            return false;
         }
+        return true;
     }
 
     public Charter charter() {
@@ -71,7 +77,25 @@ public final class Self implements Topology {
 
     /** The time that this takes can tell of a digest, but not of a secret. */
     public @Nullable Token token(String digest) {
-        return known.tokensByDigest.get(digest);
+        return knowsTokens ? known.tokensByDigest.get(digest) : null;
+    }
+
+    /** False while its charter is only that of its configuration, whose token may have been revoked long ago. */
+    public boolean knowsTokens() {
+        return knowsTokens;
+    }
+
+    public void setKnowsTokens(boolean knows) {
+        knowsTokens = knows;
+    }
+
+    /** The version of the charter that it would have after a crash. */
+    public long savedVersion() {
+        return savedVersion;
+    }
+
+    public void saved(long version) {
+        savedVersion = version;
     }
 
     public boolean wasRemoved() {
@@ -123,7 +147,6 @@ public final class Self implements Topology {
 
     public void adopt(Charter charter) {
         known = know(name, charter);
-        checkRegion();
     }
 
     private static Known know(String name, Charter charter) {

@@ -184,14 +184,15 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         end(new FromNode.Refused(cause, reason));
     }
 
-    /** An attached client needs a new map only to find its kernel's other replicas. */
+    /** An attached client needs a new map only to find its kernel's other replicas, and to keep its token from a removed node. */
     void charterChanged() {
         if (!token.equals(self.token(token.digest()))) {
             refuse(Cause.TOKEN, "the token has been revoked");
         } else if (self.id() == ClusterMap.NOBODY) {
             redirect(ClusterMap.NOBODY);
         } else if (stage instanceof Attached(KernelDriver driver, long _)
-                && !self.map().kernel(driver.id()).equals(told.kernel(driver.id()))) {
+                && (!self.map().kernel(driver.id()).equals(told.kernel(driver.id()))
+                        || self.map().removedNodes() > told.removedNodes())) {
             tellMap();
         }
     }

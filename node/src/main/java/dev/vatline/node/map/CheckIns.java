@@ -43,7 +43,7 @@ final class CheckIns {
     void led(Progress report, long atMillis) {
         if (report.kind() == Progress.Kind.LOST) {
             refusedMillis.put(report.kernel(), atMillis);
-        } else {
+        } else if (report.kind() != Progress.Kind.ECHOED) {
             refusedMillis.remove(report.kernel());
         }
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class KernelPasts {
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
+    private List<Progress> echoes = List.of();
     private volatile BitSet begun;
     private volatile boolean isHeard;
 
@@ -63,7 +65,7 @@ public final class KernelPasts {
     }
 
     List<Progress> reports() {
-        return List.copyOf(reports.values());
+        return Stream.concat(reports.values().stream(), echoes.stream()).toList();
     }
 
     byte[] begun() {
@@ -78,6 +80,9 @@ public final class KernelPasts {
     /** Takes the keepers' answer, on the first loop. Returns whether a replica may have been waiting for it. */
     boolean hear(boolean isProven, byte[] kernels, List<Progress> progress) {
         progress.forEach(each -> remembered.put(each.kernel(), each));
+        echoes = progress.stream()
+                .filter(each -> each.kind() == Progress.Kind.ECHOED)
+                .toList();
         BitSet all = BitSet.valueOf(kernels);
         all.or(begun);
         boolean hasMore = !all.equals(begun);

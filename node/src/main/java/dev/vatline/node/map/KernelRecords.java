@@ -43,7 +43,12 @@ final class KernelRecords {
             begun.set(report.kernel());
             Progress last = progress(report.kernel());
             boolean isFurther = last == null || report.index() > last.index();
-            if (report.kind() == Progress.Kind.COMMITTED ? isFurther : report.kind() == Progress.Kind.OVERRIDDEN) {
+            boolean counts = switch (report.kind()) {
+                case COMMITTED, ECHOED -> isFurther;
+                case OVERRIDDEN -> true;
+                case BEGUN, LOST -> false;
+            };
+            if (counts) {
                 Encoder row = new Encoder();
                 report.write(row);
                 leadership.rows().put(rowOf(report.kernel()), row.finish());

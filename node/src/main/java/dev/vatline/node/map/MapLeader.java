@@ -102,11 +102,15 @@ public final class MapLeader {
     }
 
     PeerMessage.Counted answer(int node, long term, boolean isProven) {
-        List<Progress> held = latest.map().kernels().stream()
-                .filter(seat -> seat.replicas().contains(node) || seat.leaving().contains(node))
-                .map(seat -> records.progress(seat.kernel()))
-                .filter(Objects::nonNull)
-                .toList();
+        List<Progress> held = new ArrayList<>();
+        for (Seat seat : latest.map().kernels()) {
+            boolean isHeld = seat.replicas().contains(node) || seat.leaving().contains(node);
+            boolean needsWitness = isAlone() && seat.replicas().contains(self.id());
+            Progress progress = isHeld || needsWitness ? records.progress(seat.kernel()) : null;
+            if (progress != null) {
+                held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.as(Progress.Kind.ECHOED));
+            }
+        }
         return new PeerMessage.Counted(self.charter().version(), term, isProven, records.begun(), held);
     }
 
@@ -219,12 +223,24 @@ public final class MapLeader {
     }
 
     private void proveIfPossible() {
-        if (unproven.isEmpty() || (records.isNew() && !roll.isComplete(self.map()))) {
+        if (unproven.isEmpty()) {
             return;
         }
-        List<Runnable> waiting = List.copyOf(unproven.values());
-        unproven.clear();
-        leadership.confirm(() -> waiting.forEach(Runnable::run));
+        boolean isComplete = roll.isComplete(self.map());
+        List<Integer> nodes = unproven.keySet().stream()
+                .filter(node -> isComplete || !(records.isNew() || (isAlone() && node == self.id())))
+                .toList();
+        List<Runnable> waiting =
+                nodes.stream().map(unproven::get).filter(Objects::nonNull).toList();
+        nodes.forEach(unproven::remove);
+        if (!waiting.isEmpty()) {
+            leadership.confirm(() -> waiting.forEach(Runnable::run));
+        }
+    }
+
+    /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
+    private boolean isAlone() {
+        return latest.keepers().replicas().size() == 1;
     }
 
     private ListedMove describe(Decision decision) {

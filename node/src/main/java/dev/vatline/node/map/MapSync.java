@@ -20,6 +20,8 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,9 +74,10 @@ public final class MapSync implements MapLeader.Outlet {
     private final long checkInMillis;
     private final Listener listener;
     private final KernelPasts pasts;
+    private final Set<Integer> agreeingKeepers = new TreeSet<>();
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
-    private long savedVersion;
+    private boolean hasFile;
     private int unansweredCheckIns;
     private long sweptVersion;
     private long fetchedVersion;
@@ -101,7 +104,8 @@ public final class MapSync implements MapLeader.Outlet {
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
-        savedVersion = self.charter().version();
+        hasFile = storage.load(CHARTER_FILE) != null;
+        self.setKnowsTokens(hasFile);
     }
 
     /** Whether a group whose members have no history may be founded. Any loop may ask. */
@@ -139,6 +143,7 @@ public final class MapSync implements MapLeader.Outlet {
             case PeerMessage.Here(long version) -> {
                 if (sender.node() != self.id()) {
                     peerHas(version);
+                    countAgreement(sender.node(), version);
                 }
                 fetchIfNewer(sender, version);
             }
@@ -175,6 +180,7 @@ public final class MapSync implements MapLeader.Outlet {
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
                     confirmedMillis = loop.steadyMillis();
+                    self.setKnowsTokens(true);
                 }
                 boolean isNews = pasts.hear(isProven, begun, held);
                 if ((isProven && witnesses.keeperHas(version)) || isNews) {
@@ -251,13 +257,15 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void tick() {
         if (!isStopped) {
-            loop.schedule(checkInMillis * 1_000_000, this::tick);
+            loop.schedule(checkInMillis * 1_000_000, () -> {
+                tick();
+                save();
+            });
             if (unansweredCheckIns > 0) {
                 askPeers(unansweredCheckIns - 1);
             }
             unansweredCheckIns++;
             measureAndCheckIn();
-            save();
         }
     }
 
@@ -289,6 +297,17 @@ public final class MapSync implements MapLeader.Outlet {
         }
     }
 
+    /** A cluster whose map has never had a leader must still let its operator in, to see why. */
+    private void countAgreement(int node, long version) {
+        List<Integer> keepers = self.charter().keepers().replicas();
+        if (!self.knowsTokens() && version == self.charter().version() && keepers.contains(node)) {
+            agreeingKeepers.add(node);
+            if (2 * (agreeingKeepers.size() + (keepers.contains(self.id()) ? 1 : 0)) > keepers.size()) {
+                self.setKnowsTokens(true);
+            }
+        }
+    }
+
     private void count(Sender sender, @Nullable MapLeader keeper) {
         if (keeper == null) {
             sender.reply(listener.leaderOfMap());
@@ -314,11 +333,12 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     private void adopt(Charter charter) {
-        if (charter.version() <= self.charter().version() || isStopped) {
+        if (charter.version() <= self.charter().version() || isStopped || !self.agreesWith(charter)) {
             return;
         }
         boolean wasMember = self.id() != ClusterMap.NOBODY;
         self.adopt(charter);
+        self.setKnowsTokens(true);
         LOG.info("Now at version {} of the cluster's map", charter.version());
         save();
         listener.charterChanged();
@@ -331,7 +351,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void save() {
         Charter charter = self.charter();
-        if (isSaving || charter.version() == savedVersion) {
+        if (isSaving || !self.knowsTokens() || (hasFile && charter.version() == self.savedVersion())) {
             return;
         }
         isSaving = true;
@@ -339,7 +359,8 @@ public final class MapSync implements MapLeader.Outlet {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {
-                savedVersion = charter.version();
+                hasFile = true;
+                self.saved(charter.version());
                 save();
             }
         });
@@ -351,7 +372,7 @@ public final class MapSync implements MapLeader.Outlet {
      */
     private void sweepIfCurrent(long latestVersion) {
         if (latestVersion != self.charter().version()
-                || latestVersion != savedVersion
+                || latestVersion != self.savedVersion()
                 || latestVersion == sweptVersion) {
             return;
         }

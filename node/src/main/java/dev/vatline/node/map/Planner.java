@@ -9,6 +9,7 @@ import dev.vatline.node.balance.Rests;
 import dev.vatline.node.balance.Shift;
 import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -108,6 +109,7 @@ final class Planner {
                 int from = unfit.get();
                 emptiest(draft.nodes.get(from).region(), seat.holders())
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                        .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
                                 new Shift(seat, from, to),
                                 draft.nodes.get(from).standing() == Standing.ACTIVE
@@ -115,6 +117,18 @@ final class Planner {
                                         : "its node is being removed"));
             }
         }
+    }
+
+    /** A node that the group was leaving, to which it can go back. Replicas that are spread must stay so. */
+    private Optional<Integer> stillAtHand(Seat seat, int lost) {
+        String lostRegion = draft.nodes.get(lost).region();
+        return seat.leaving().stream()
+                .filter(node -> {
+                    String region = draft.nodes.get(node).region();
+                    return usable(region).contains(node)
+                            && (region.equals(lostRegion) || draft.layout.placement() != Placement.SPREAD);
+                })
+                .findFirst();
     }
 
     private void cross() {

@@ -48,6 +48,10 @@ public final class TokenCheck {
                     look(digest, asker, looksLeft - 1);
                 }
             });
+        } else if (!self.knowsTokens()) {
+            asker.refused(
+                    Cause.UNAVAILABLE,
+                    "this node has no saved map, and takes no token until it reaches the map's leader or most of its replicas");
         } else if (map.isConfirmed()) {
             asker.refused(Cause.TOKEN, "the token is not known, or has been revoked");
         } else {

@@ -219,6 +219,10 @@ public final class Channels {
         return line;
     }
 
+    boolean hasRemoved(String name) {
+        return self.map().hasRemoved(name);
+    }
+
     RegionSilence regionOf(int node) {
         Member member = member(node);
         return regions.computeIfAbsent(member == null ? "" : member.region(), _ -> new RegionSilence());

@@ -200,6 +200,11 @@ final class PeerConnection implements Connection.Listener, Sender {
     }
 
     @Override
+    public boolean trusts(String name) {
+        return !channels.hasRemoved(name);
+    }
+
+    @Override
     public void closed(Connection from, String reason) {
         if (!isClosed) {
             isClosed = true;

@@ -14,7 +14,13 @@ public record Progress(int kernel, Kind kind, int term, long index) {
         /** An operator has given up any commits beyond these. */
         OVERRIDDEN,
         /** It has lost history, and refuses to serve. */
-        LOST
+        LOST,
+        /** Not from its leader: a node repeats what the only keeper once told it of a kernel on that keeper's own disk. */
+        ECHOED
+    }
+
+    public Progress as(Kind other) {
+        return new Progress(kernel, other, term, index);
     }
 
     public void write(Encoder out) {

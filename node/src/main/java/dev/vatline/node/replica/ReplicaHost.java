@@ -48,6 +48,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Longer than a leader that has been replaced takes to find that out. */
     private static final long REOPEN_AFTER_NANOS = 2_000_000_000L;
 
+    /** How long a new kernel waits for its last founder. */
+    private static final int FOUNDERS_TICKS = 5;
+
     private static final String AWAITS_TIME = "it waits for another node's clock to agree with this one's";
 
     /** A client that wants this replica's kernel. */
@@ -83,6 +86,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private @Nullable KernelDriver driver;
     private @Nullable MapLeader mapLeader;
     private int term;
+    private long ticks;
     private long resignedTerm = -1;
     private String problem = "";
     private boolean isMapRecent;
@@ -251,6 +255,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     public void tick() {
         capture.tick();
         forbidSecondFounding();
+        replica.setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
         if (replica.leader() != Replica.NOBODY) {
             history.tick();
         }
@@ -284,6 +289,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 status.commits(),
                 status.syncs(),
                 driver == null ? null : driver.kernel().census());
+    }
+
+    /** A cluster's first kernels wait for all its founders. One that is added may have been given a node that has just died. */
+    private boolean isAddedAndUnborn() {
+        return group != Charter.KEEPERS
+                && group
+                        >= Math.max(
+                                node.map().directoryKernels(), node.charter().restoredKernels())
+                && !leaders.pasts().hasBegun(group);
     }
 
     private String problemOf(ReplicaStatus status) {

@@ -64,6 +64,9 @@ final class ModelCluster {
     /** Each measurement of work is off by up to this share. */
     double noise;
 
+    /** False while moves take longer than a second. */
+    boolean settles = true;
+
     Charter charter;
     int vatsMoved;
 
@@ -100,7 +103,7 @@ final class ModelCluster {
             checkIn();
             CharterDraft draft = new CharterDraft(charter);
             for (Seat seat : charter.seats()) {
-                if (seat.replicas().stream().allMatch(roll::isPresent)) {
+                if (settles && seat.replicas().stream().allMatch(roll::isPresent)) {
                     draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
                 }
             }

@@ -52,6 +52,23 @@ class PlannerTest {
     }
 
     @Test
+    void callsOffAMoveToANodeThatDiesWhenNoOtherCanTakeIt() throws Amender.Objection {
+        found(new Layout(3, Placement.REGION, 2), 3);
+        cluster.amend(new Amendment.Add("guest", "eu", new Address("guest", 1)));
+        while (cluster.kernels().stream().allMatch(seat -> seat.leaving().isEmpty())) {
+            cluster.run(1);
+        }
+        cluster.down.add("guest");
+        cluster.settles = false;
+        cluster.run(5);
+        cluster.settles = true;
+        cluster.amend(new Amendment.Drain("guest"));
+        cluster.run(20);
+
+        assertThat(cluster.charter.map().hasRemoved("guest")).isTrue();
+    }
+
+    @Test
     void movesNothingWhenARegionIsCutOffAndReturnsNodeByNode() {
         found(new Layout(3, Placement.REGION, 1), 7);
         cluster.charter.map().nodes().stream()

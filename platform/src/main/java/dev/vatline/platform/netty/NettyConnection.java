@@ -2,13 +2,16 @@ package dev.vatline.platform.netty;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.Peer;
 import dev.vatline.platform.inject.InjectedLink;
+import dev.vatline.platform.tls.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -346,11 +349,21 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
     }
 
+    /** Only a connection that this side dialled has a listener so early. */
+    private boolean isTrusted(Channel shaken) {
+        return listener == null
+                || !(Tls.peerOf(shaken.pipeline().get(SslHandler.class).engine().getSession())
+                        instanceof Peer.Node(String name))
+                || listener.trusts(name);
+    }
+
     private final class Events extends ChannelInboundHandlerAdapter {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent handshake) {
-                if (handshake.isSuccess()) {
+                if (handshake.isSuccess() && !isTrusted(context.channel())) {
+                    abort("the other side's certificate is of a node that has been removed");
+                } else if (handshake.isSuccess()) {
                     secured = true;
                     requestWrite();
                     move(home, secured(context.channel()));

@@ -126,6 +126,19 @@ public record ClusterMap(
                 : kernels.stream().filter(seat -> !seat.isGone()).toList();
     }
 
+    /** Whether a name is that of a former node. Its certificate is still valid, but must no longer be believed. */
+    public boolean hasRemoved(String name) {
+        return nodes.stream()
+                .anyMatch(node ->
+                        node.standing() == Standing.REMOVED && node.name().equals(name));
+    }
+
+    public long removedNodes() {
+        return nodes.stream()
+                .filter(node -> node.standing() == Standing.REMOVED)
+                .count();
+    }
+
     public boolean isAbandoned(int kernel) {
         return kernel(kernel).isGone() && !retirees.containsKey(kernel);
     }

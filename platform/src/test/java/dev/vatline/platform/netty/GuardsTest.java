@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,35 @@ class GuardsTest extends TwoNodes {
         // TLS either withholds a certificate from the wrong authority, or refuses it.
         assertThat(nobodyArrived() ? new Peer.Client() : arrival().connection().peer())
                 .isEqualTo(new Peer.Client());
+    }
+
+    @Test
+    void aNodeWhoseNameTheDiallerRefusesIsSentNothing() throws Exception {
+        listen(collecting());
+        var reason = new CompletableFuture<String>();
+        new NettyNetwork(client)
+                .dial(address, annLoop, new Connection.Listener() {
+                    @Override
+                    public boolean trusts(String node) {
+                        return false;
+                    }
+
+                    @Override
+                    public void received(Connection connection, byte[] packet) {}
+
+                    @Override
+                    public void closed(Connection connection, String why) {
+                        reason.complete(why);
+                    }
+                })
+                .send(numbered(1, 4));
+
+        assertThat(reason.get()).contains("has been removed");
+        if (!nobodyArrived()) {
+            Inbox inbox = arrival().inbox();
+            inbox.reason();
+            assertThat(inbox.packets).isEmpty();
+        }
     }
 
     @Test

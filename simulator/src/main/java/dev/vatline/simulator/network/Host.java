@@ -102,7 +102,11 @@ public final class Host implements Network {
     @Override
     public Connection dial(Address address, Precedence precedence, Loop loop, Connection.Listener listener) {
         dials++;
-        return Socket.connect(network, this, network.hostAt(address.host()), precedence, loop, listener);
+        Host far = network.hostAt(address.host());
+        if (far.identity instanceof Peer.Node(String certified) && !listener.trusts(certified)) {
+            return UntrustedConnection.to(loop, listener);
+        }
+        return Socket.connect(network, this, far, precedence, loop, listener);
     }
 
     /** The process has died. Its operating system closes its connections, and refuses new ones. */

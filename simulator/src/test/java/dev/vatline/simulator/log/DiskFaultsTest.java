@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.platform.disk.Disk;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,11 +60,20 @@ final class DiskFaultsTest {
 
     @Test
     void aLoneReplicaReportsDamageToItsLastConfirmedWrite() {
+        assertDamageToTheLastWriteIsReported(Machine::kill);
+    }
+
+    @Test
+    void soItDoesAfterAPowerCut() {
+        assertDamageToTheLastWriteIsReported(Machine::losePower);
+    }
+
+    private static void assertDamageToTheLastWriteIsReported(Consumer<Machine> stop) {
         for (int seed = 0; seed < 60; seed++) {
             Group group = Group.started(seed, 1, seed % 2 == 0 ? LogTuning.DEFAULT : LogTuning.TINY);
             Machine machine = group.leader();
             group.commit(1 + 3 * seed);
-            machine.kill();
+            stop.accept(machine);
             machine.disk.misreadLastWrite();
             machine.start();
             group.run(3000);
@@ -93,6 +103,21 @@ final class DiskFaultsTest {
         machine.start();
         group.run(3000);
         assertThat(machine.status().problem()).contains(isMissing ? "files are missing" : "is damaged after byte");
+    }
+
+    @Test
+    void aLoneReplicaWhoseFolderVanishesWhileItRunsDoesNotFoundItsGroupAgain() {
+        Group group = Group.started(1, 1, LogTuning.DEFAULT);
+        Machine machine = group.leader();
+        group.commit(30);
+        machine.disk.failSyncs(true);
+        machine.leadership.confirm(() -> {});
+        group.run(100);
+        machine.disk.failSyncs(false);
+        machine.disk.storage().disk().delete("replica-7");
+        group.run(3000);
+
+        assertThat(machine.status().role()).isEqualTo(Role.WAITING);
     }
 
     @Test

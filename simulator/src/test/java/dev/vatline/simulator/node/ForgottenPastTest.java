@@ -75,12 +75,46 @@ class ForgottenPastTest {
     }
 
     @Test
+    void theOnlyKeeperIsAlsoRemindedHowFarItsOwnKernelHadCome() {
+        start(1);
+        Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
+        Client client = clientOn(0);
+        client.await(Traffic.create(client, "late", 0));
+        client.close();
+        world.run(Duration.ofSeconds(10));
+        old.forEach(SimulatedNode::restoreDisk);
+        world.heal();
+
+        assertNeverServes(0);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
+    }
+
+    @Test
     @ExpectedToFail("nothing outside their folders tells nodes that their cluster has begun")
     void aClusterThatLosesEveryDiskIsNotFoundedAgain() {
         start(3);
         wipe(world.nodes());
 
         assertNeverServes(KERNEL);
+    }
+
+    @Test
+    void aFolderThatMissedAFalseFoundingIsSetAside() {
+        start(3);
+        SimulatedNode node = world.leaderOf(KERNEL);
+        Map<SimulatedNode, Image> real = saveDisks(List.of(node));
+        wipe(world.nodes());
+        for (int elections = 0; elections < 3; elections++) {
+            world.run(A_WHILE);
+            SimulatedNode leader = world.leaderOf(KERNEL);
+            leader.crash();
+            leader.restart();
+        }
+        world.run(A_WHILE);
+        putBack(real);
+
+        assertThat(node.disk().storage().disk().folder("replica-" + KERNEL).list())
+                .anyMatch(name -> name.startsWith("damaged-"));
     }
 
     @ParameterizedTest(name = "{0} replicas")

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is revoked while one node, which is no keeper, cannot be told by the keepers. */
 class RevocationTest {
@@ -93,6 +94,51 @@ class RevocationTest {
         assertThat(((AdminReply.Tokens) operator.ask(new AdminRequest.ListTokens())).tokens())
                 .extracting(Token::name)
                 .containsExactly("admin");
+    }
+
+    @Test
+    void aNodeConfirmsOnlyWhatItHasSaved() {
+        world.node(stray).fillDisk(true);
+        long version = revoke();
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(thief.isClosed()).isTrue();
+        assertThat(operator.status().nodesBehind(version)).containsExactly(stray);
+        world.node(stray).fillDisk(false);
+        world.run(Duration.ofSeconds(5));
+        assertThat(operator.status().nodesBehind(version)).isEmpty();
+    }
+
+    @Test
+    void aNodeThatHasLostItsDiskDoesNotTakeTheFirstTokenAgain() {
+        thief.send(new ToNode.Administer(1, new AdminRequest.Amend(new Amendment.Revoke("admin")).encode()).encode());
+        world.run(Duration.ofSeconds(5));
+        Cut cut = cutOff(_ -> true);
+        world.node(stray).destroy();
+        for (int start = 0; start < 2; start++) {
+            world.node(stray).crash();
+            world.node(stray).restart();
+            world.run(Duration.ofSeconds(5));
+            assertThat(Probe.client(world, stray, World.TOKEN).last())
+                    .isInstanceOfSatisfying(
+                            FromNode.Refused.class,
+                            refused -> assertThat(refused.cause()).isEqualTo(Cause.UNAVAILABLE));
+        }
+
+        cut.mend();
+        world.run(Duration.ofSeconds(5));
+        assertThat(Probe.client(world, stray, World.TOKEN).refusal().cause()).isEqualTo(Cause.TOKEN);
+        assertThat(Probe.client(world, stray, SECRET).last()).isInstanceOf(FromNode.Welcome.class);
+    }
+
+    @Test
+    @ExpectedToFail("a node that is cut off cannot tell a revoked token from those whose calls must go on")
+    void aNodeThatStaysCutOffStopsTakingIt() {
+        cutOff(_ -> true);
+        revoke();
+        world.run(Duration.ofMinutes(5));
+
+        assertThat(Probe.client(world, stray, SECRET).last()).isInstanceOf(FromNode.Refused.class);
     }
 
     @Test
