@@ -13,6 +13,7 @@ import dev.vatline.simulator.random.Performer.Item;
 import dev.vatline.simulator.random.Performer.Parcel;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
+import dev.vatline.values.Scalar;
 import dev.vatline.wire.Outcome;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -82,12 +83,13 @@ abstract class ApiVoice implements Voice {
         if (!promise.isSettled()) {
             return null;
         }
-        Failure failure = promise.failure().orElse(null);
+        NameHandle handle = handleOf(promise);
+        // Its value may be of either type, and a view that declares the wrong one has failed.
+        Failure failure = References.promise(handle, Scalar.VOID).failure().orElse(null);
         if (failure != null) {
             return new Result.Failure(
                     Result.Certainty.valueOf(failure.certainty().name()), failure.message());
         }
-        NameHandle handle = handleOf(promise);
         Outcome outcome = handle.scope().outcome(handle);
         if (Outcome.Data.NOTHING.equals(outcome)) {
             return new Result.Data("");
