@@ -25,4 +25,15 @@ Asking the leader's clock was the alternative. But a frozen process reads its qu
 **Cost.** A replica that restarts also waits for a learner, until the leader has dropped a silent one after three seconds. Two disks that are lost within a second of each other now wait for an operator
 although the third still leads. The answer at the gate has one more flag.
 
-**Tests.** `GateDuringMovesTest`, `UnelectableLogTest`, `TwoEmptyDisksTest`, `FormerHolderTest`, and the random runs of `GateStormTest`.
+**Tests.** `GateDuringMovesTest`, `UnelectableLogTest`, `TwoEmptyDisksTest`, `FormerHolderTest` and `LostRegionTest`.
+
+**Random runs.** The log's storms never deleted a replica, or gave one a late map. `GateStormTest` does, and also hangs disks, aims cuts at single links, and overrides. Plain random faults found only the first row below.
+The others took rounds that leave a member behind and return to it, or that ambush an election. Each rule was taken out in turn:
+
+| Without | Runs that fail |
+|---|---|
+| Asking the map's nodes beside an empty disk | 113 of 4,000 |
+| Waiting for a map as new as an empty replica's | 235 of 5,000 |
+| Confirming a leader's term | 163 of 5,000 |
+| Asking learners | 2 of 8,000: a lost commit, and two leaders of a term |
+| The new floor | None of 13,000. Only the two directed tests show it. |

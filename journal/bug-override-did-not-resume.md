@@ -11,7 +11,8 @@ Reading found a third fault: the survivors could use a term again that the missi
 - Its floor becomes the best log of any replica that answers, with or without a vote.
 - If no ordinary election can choose that log, its owner stands, and needs the vote of every voter that answers. They become the voters. One that would be alone takes in a wanted replica, if one answers.
 - That is refused if the absent voters could be serving: if they are a majority, unless they share one region and a voter is elsewhere.
-- The term jumps by 1,000, and the override lapses after a minute.
+- The term jumps by 100,000. That also tells a survivor that is alone from an old lone copy, which would give way to a member that returns.
+- The override lapses after a minute.
 
 Letting the best replica simply append the new members would be shorter, but it could race an ordinary election and undo its commits.
 

@@ -79,9 +79,13 @@ public sealed interface Message {
             List<Integer> settledVoters,
             long mapVersion)
             implements Message {
-        /** Whether this log has a member all alone, and another shows that the member went on to give others a vote. */
+        /**
+         * Whether this log has a member all alone, and another shows that the member went on to give others a vote. Not if an
+         * operator has given that other up.
+         */
         public boolean isSupersededBy(Answer other) {
             return last.term() > 0
+                    && !Pledge.isOverrideBetween(other.last.term(), last.term())
                     && members.all().size() == 1
                     && other.members.index() > members.index()
                     && !other.members.voters().equals(members.voters());

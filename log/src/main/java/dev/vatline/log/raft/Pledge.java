@@ -12,7 +12,7 @@ import dev.vatline.base.Encoder;
 public record Pledge(int term, int vote, boolean isImpaired) {
     public static final Pledge BLANK = new Pledge(0, -1, true);
 
-    private static final int UNHEARD_TERMS = 1000;
+    private static final int UNHEARD_TERMS = 100_000;
 
     public static Pledge decode(Decoder in) {
         return new Pledge(in.count(), in.count() - 1, in.flag());
@@ -28,6 +28,11 @@ public record Pledge(int term, int vote, boolean isImpaired) {
      */
     public Pledge afterOverride() {
         return term == 0 ? this : new Pledge(term + UNHEARD_TERMS, -1, isImpaired);
+    }
+
+    /** Whether only an override can have come between two terms. */
+    static boolean isOverrideBetween(int earlier, int later) {
+        return later - earlier > UNHEARD_TERMS / 2;
     }
 
     public Pledge impaired(boolean impaired) {

@@ -2,6 +2,8 @@ package dev.vatline.simulator.log;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.raft.LogEntry;
+import dev.vatline.log.raft.LogPosition;
+import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.simulator.consensus.CommitCheck;
@@ -9,15 +11,17 @@ import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
  * Random faults aimed at the gate: replicas move away, are deleted and move back, maps come late, disks hang, and single
  * links are cut as the members change and as votes are cast. In each round one disk may be old or empty. Then all is
- * healed, and the group must be whole again with no operator.
+ * healed, and the group must be whole again. An operator steps in only for a node that stays off.
  */
 final class GateStorm {
     private record Copy(SimulatedDisk.Image image, Keepers.Seat seat) {}
@@ -27,13 +31,14 @@ final class GateStorm {
     private final SplittableRandom random;
     private final Group group;
     private final Keepers keepers;
+    private final Set<LogPosition> turningPoints = new HashSet<>();
     private final Map<Machine, List<Copy>> copies = new HashMap<>();
 
     /** The share of changes of members and of votes that meet a fault. It is zero while the group heals. */
     private double aim;
 
     private boolean mayHarm;
-    private long newestChange;
+    private long mendingNanos;
 
     GateStorm(long seed) {
         random = new SplittableRandom(seed);
@@ -51,7 +56,12 @@ final class GateStorm {
             Message message = Packets.decode(packet);
             commits.sent(message);
             if (isTurningPoint(message) && random.nextDouble() < aim) {
-                aimAt(link);
+                Members members = changedMembers(message);
+                if (random.nextBoolean() && members != null) {
+                    tellOnlyTheNewest(link.getFirst(), members);
+                } else {
+                    aimAt(link.getFirst());
+                }
             }
         };
     }
@@ -59,48 +69,169 @@ final class GateStorm {
     void run() {
         heal();
         for (int round = 0; round < ROUNDS; round++) {
-            aim = List.of(0.0, 0.2, 0.5).get(random.nextInt(3));
             keepers.promptness = random.nextBoolean() ? 1 : 0.05;
             mayHarm = group.founders.size() > 1;
-            group.machines.forEach(this::copyDisk);
-            keepers.move();
-            for (int step = random.nextInt(4, 30); step > 0; step--) {
-                fault(anyMachine());
-                load(random.nextInt(List.of(30, 1000, 5000).get(random.nextInt(3))));
+            for (Machine machine : group.machines) {
+                machine.disk.setSyncNanos(200_000, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000);
+                copyDisk(machine);
+            }
+            switch (random.nextInt(6)) {
+                case 0 -> anyFaults();
+                case 2 -> overrideWithoutOne();
+                case 1 -> leaveBehindAndReturn();
+                default -> ambushes();
             }
             heal();
         }
     }
 
-    private boolean isTurningPoint(Message message) {
-        if (message instanceof Message.Append append) {
-            for (LogEntry entry : append.entries()) {
-                long change = (long) entry.term() << 32 | entry.index();
-                if (entry.kind() != LogEntry.Kind.BATCH
-                        && entry.kind() != LogEntry.Kind.PART
-                        && change > newestChange) {
-                    newestChange = change;
-                    return true;
-                }
-            }
+    private void anyFaults() {
+        aim = List.of(0.0, 0.2, 0.5).get(random.nextInt(3));
+        keepers.move();
+        for (int step = random.nextInt(4, 30); step > 0; step--) {
+            fault(anyMachine());
+            load(random.nextInt(List.of(30, 1000, 5000).get(random.nextInt(3))));
         }
-        return message instanceof Message.Ballot ballot && ballot.isGranted() && !ballot.isPoll();
     }
 
-    /** Lets the sender reach one other machine at most, or cuts links at random. One of the two ends may then forget. */
-    private void aimAt(List<Integer> link) {
-        if (random.nextBoolean()) {
-            Machine heard = anyMachine();
-            group.machines.stream()
-                    .filter(other -> other != heard)
-                    .forEach(other -> group.blocked.add(List.of(link.getFirst(), other.id)));
-        } else {
+    /** One node stays off after any faults, and no disk is harmed. An override must then resume service, and lose nothing. */
+    private void overrideWithoutOne() {
+        mayHarm = false;
+        anyFaults();
+        if (group.founders.size() == 1) {
+            return;
+        }
+        aim = 0;
+        group.run(300);
+        keepers.promptness = 1;
+        group.machines.forEach(keepers::start);
+        keepers.stop(anyMachine());
+        group.blocked.clear();
+        group.run(30_000);
+        group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.overrideGate());
+        group.commit(2);
+    }
+
+    /** With no other faults, so that each aimed one has time to tell. A member may first have lost its vote. */
+    private void ambushes() {
+        if (random.nextInt(3) == 0) {
+            group.isolate(anyMember().id);
+            load(random.nextInt(2000, 5000));
+            group.blocked.clear();
+        }
+        Machine leaver = anyMember();
+        if (random.nextInt(3) == 0) {
+            group.machines.forEach(other -> group.blocked.add(List.of(leaver.id, other.id)));
+            load(random.nextInt(1000));
+        }
+        aim = 0.6;
+        keepers.moveFrom(leaver.id);
+        for (int step = 0; step < 20; step++) {
+            load(random.nextInt(1000));
+            if (group.timeline.nowNanos() > mendingNanos) {
+                Machine one = anyMachine();
+                Machine other = anyMachine();
+                group.blocked.removeAll(List.of(List.of(one.id, other.id), List.of(other.id, one.id)));
+                group.blocked.removeIf(link -> link.contains(one.id) && random.nextBoolean());
+            }
+        }
+    }
+
+    /** The group moves on without one member, and then back to where that one last saw it. Its new holders are cut off. */
+    private void leaveBehindAndReturn() {
+        List<Integer> before = group.wanted;
+        Machine behind = random.nextBoolean() ? group.leader() : anyMember();
+        SimulatedProcess process = behind.process;
+        process.pause();
+        group.isolate(behind.id);
+        keepers.moveFrom(behind.id);
+        for (int moves = random.nextInt(1, 3); moves > 0; moves--) {
+            keepers.move();
+            load(random.nextInt(6000));
+        }
+        group.blocked.clear();
+        group.wanted.stream().filter(id -> !before.contains(id)).forEach(group::isolate);
+        keepers.moveTo(before);
+        load(random.nextInt(300));
+        forget(group.machine(before.get(random.nextInt(before.size()))));
+        process.resume();
+        load(5000);
+    }
+
+    /** The first packet of a new term's election, of its leadership, or of a change of members. */
+    private boolean isTurningPoint(Message message) {
+        return switch (message) {
+            case Message.Append append ->
+                append.entries().stream()
+                        .filter(entry -> entry.kind() == LogEntry.Kind.TERM || entry.kind() == LogEntry.Kind.MEMBERS)
+                        .anyMatch(entry -> turningPoints.add(entry.position()));
+            case Message.Canvass canvass ->
+                canvass.round() != Message.Round.POLL && turningPoints.add(new LogPosition(0, canvass.term()));
+            default -> false;
+        };
+    }
+
+    private static Members changedMembers(Message message) {
+        List<LogEntry> entries = message instanceof Message.Append append ? append.entries() : List.of();
+        return entries.stream()
+                .filter(entry -> entry.kind() == LogEntry.Kind.MEMBERS)
+                .map(LogEntry::members)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A change reaches only the newest member. All others are cut off until their leader is gone. */
+    private void tellOnlyTheNewest(int leader, Members members) {
+        int newest = members.all().getLast();
+        group.machines.stream()
+                .filter(other -> other.id != leader && other.id != newest)
+                .forEach(other -> group.isolate(other.id));
+        mendingNanos = group.timeline.nowNanos() + 2_000_000_000;
+        if (random.nextInt(4) == 0) {
+            group.timeline.after(random.nextLong(50_000_000), () -> {
+                if (!forget(group.machine(leader)) && aim > 0) {
+                    blackOut();
+                }
+                group.blocked.clear();
+                group.timeline.after(random.nextLong(200_000_000), this::cutWhileAiming);
+            });
+        }
+    }
+
+    /**
+     * Each of the sender's links is left alone, held up or cut. A moment later the power may fail, or a machine that has had
+     * time to answer may forget that it did, and hear no more of the sender.
+     */
+    private void aimAt(int sender) {
+        for (Machine other : group.machines) {
+            List<Integer> link = List.of(sender, other.id);
+            switch (random.nextInt(3)) {
+                case 0 -> group.blocked.add(link);
+                case 1 -> group.hold(link, random.nextLong(400_000_000));
+                default -> {}
+            }
+        }
+        int sequel = random.nextInt(8);
+        Machine victim = anyMachine();
+        group.timeline.after(random.nextLong(10_000_000), () -> {
+            if (sequel == 0 && aim > 0) {
+                blackOut();
+            } else if (sequel < 4 && forget(victim)) {
+                group.blocked.removeIf(link -> !link.contains(sender));
+                group.blocked.add(List.of(sender, victim.id));
+            }
+        });
+    }
+
+    private void cutWhileAiming() {
+        if (aim > 0) {
             cutAnew();
         }
-        if (random.nextInt(3) == 0) {
-            Machine victim = random.nextBoolean() ? group.machine(link.get(random.nextInt(2))) : anyMachine();
-            group.timeline.after(random.nextLong(20_000_000), () -> harm(victim));
-        }
+    }
+
+    private void blackOut() {
+        group.machines.forEach(keepers::stop);
+        group.machines.forEach(keepers::start);
     }
 
     private void fault(Machine machine) {
@@ -114,14 +245,11 @@ final class GateStorm {
             }
             case 7 -> keepers.stop(machine);
             case 8, 9 -> group.machines.forEach(keepers::start);
-            case 10 -> {
-                group.machines.forEach(keepers::stop);
-                group.machines.forEach(keepers::start);
-            }
+            case 10 -> blackOut();
             case 11 -> freeze(machine);
             case 12 -> hangDisk(machine);
             case 13 -> copyDisk(machine);
-            default -> harm(machine);
+            default -> forget(machine);
         }
     }
 
@@ -156,10 +284,10 @@ final class GateStorm {
         copies.computeIfAbsent(machine, _ -> new ArrayList<>()).add(new Copy(machine.disk.copy(), machine.seat));
     }
 
-    /** The node's map goes back in time with its disk. It may then find other links cut, as it asks at the gate. */
-    private void harm(Machine machine) {
+    /** Gives a node an old or empty disk, if none has had one in this round. Its map goes back in time too. */
+    private boolean forget(Machine machine) {
         if (!mayHarm) {
-            return;
+            return false;
         }
         mayHarm = false;
         keepers.stop(machine);
@@ -172,12 +300,8 @@ final class GateStorm {
             machine.disk.restore(copy.image);
             machine.seat = copy.seat;
         }
-        if (random.nextBoolean()) {
-            group.blocked.clear();
-            Machine unheard = random.nextBoolean() || group.leader() == null ? anyMachine() : group.leader();
-            group.blocked.addAll(List.of(List.of(machine.id, unheard.id), List.of(unheard.id, machine.id)));
-        }
         keepers.start(machine);
+        return true;
     }
 
     private void load(int millis) {
@@ -197,6 +321,11 @@ final class GateStorm {
         group.machines.forEach(keepers::start);
         group.await("the end of all moves", () -> keepers.isSettled() && group.isHealthy());
         group.commit(2);
+        group.awaitHealth();
+    }
+
+    private Machine anyMember() {
+        return group.machine(group.wanted.get(random.nextInt(group.wanted.size())));
     }
 
     private Machine anyMachine() {

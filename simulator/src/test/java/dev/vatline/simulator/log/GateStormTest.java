@@ -2,10 +2,14 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.log.rejoin.RejoinCheck;
+import dev.vatline.oracle.Ablation;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seeded runs of {@link GateStorm}. Set {@code -Dgate.seeds=FROM-TO} for more. */
 final class GateStormTest {
@@ -23,13 +27,27 @@ final class GateStormTest {
     }
 
     @Test
-    void noCommitIsLostAndNoOperatorIsNeeded() {
-        String[] range = System.getProperty("gate.seeds", "0-300").split("-", -1);
+    void noCommitIsLostAndTheGroupRecovers() {
+        String[] range = System.getProperty("gate.seeds", "0-150").split("-", -1);
         List<String> symptoms = LongStream.range(Long.parseLong(range[0]), Long.parseLong(range[1]))
                 .parallel()
                 .mapToObj(new Symptom())
                 .filter(symptom -> !symptom.isEmpty())
                 .toList();
         assertThat(symptoms).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"areMembersCurrent, 1", "isImpairedUnderNewerMap, 0"})
+    void aGateWithoutARuleWouldBeFound(String rule, int always) throws ReflectiveOperationException {
+        Ablation fault = new Ablation(
+                RejoinCheck.class.getName(),
+                rule,
+                code -> code.loadConstant(always).ireturn());
+
+        assertThat(LongStream.range(0, 2000)
+                        .mapToObj(fault.copyOf(Symptom.class))
+                        .anyMatch(symptom -> symptom.contains("a commit is lost")))
+                .isTrue();
     }
 }

@@ -94,6 +94,11 @@ final class Group {
         machines.forEach(other -> blocked.addAll(List.of(List.of(id, other.id), List.of(other.id, id))));
     }
 
+    /** Holds up what is sent on a link, in order, until some time from now. */
+    void hold(List<Integer> link, long nanos) {
+        linkFreeNanos.merge(link, timeline.nowNanos() + nanos, Math::max);
+    }
+
     void send(int from, int to, byte[] packet) {
         packets++;
         largestPacket = Math.max(largestPacket, packet.length);

@@ -1,10 +1,10 @@
 package dev.vatline.simulator.log;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Stands in for the cluster's map and the nodes that follow it. Each node hears of a new map in its own time, opens a
@@ -53,20 +53,25 @@ final class Keepers {
 
     /** Gives one replica to another node, in the same region if there are any. It may overtake a move, or undo one. */
     void move() {
-        int place = random.nextInt(latest.wanted.size());
-        int from = latest.wanted.get(place);
+        moveFrom(latest.wanted.get(random.nextInt(latest.wanted.size())));
+    }
+
+    void moveFrom(int from) {
         List<Integer> spare = group.machines.stream()
                 .map(machine -> machine.id)
                 .filter(id -> !latest.wanted.contains(id))
                 .filter(id -> group.regions.isEmpty() || group.regions.get(id).equals(group.regions.get(from)))
                 .toList();
-        Integer to = spare.get(random.nextInt(spare.size()));
-        List<Integer> wanted = new ArrayList<>(latest.wanted);
-        wanted.set(place, to);
-        List<Integer> leaving = new ArrayList<>(latest.leaving);
-        leaving.add(from);
-        leaving.remove(/* element */ to);
-        publish(wanted, leaving);
+        int to = spare.get(random.nextInt(spare.size()));
+        moveTo(latest.wanted.stream().map(id -> id == from ? to : id).toList());
+    }
+
+    void moveTo(List<Integer> wanted) {
+        publish(
+                wanted,
+                Stream.concat(latest.leaving.stream(), latest.wanted.stream())
+                        .filter(id -> !wanted.contains(id))
+                        .toList());
     }
 
     /** Cuts a node's power, and keeps it off. */

@@ -122,6 +122,36 @@ final class SurvivorsTest {
         group.checkEveryReplica();
     }
 
+    /** The destination had taken over and dropped the source, which never heard. So each is alone in its own log. */
+    @Test
+    void aDestinationThatReturnsAfterAnOverrideDoesNotDisplaceTheSource() {
+        group = Group.started(1, 1, LogTuning.TINY);
+        Machine source = group.machine(0);
+        Machine destination = group.machine(1);
+        destination.start();
+        group.want(List.of(1));
+        group.stepUntil("the handover", () -> destination.leadership != null);
+        group.isolate(source.id);
+        for (int batch = 0; batch < 5; batch++) {
+            destination.write();
+        }
+        group.await("the change", () -> destination.status().voters().equals(List.of(1)));
+        destination.kill();
+        group.want(List.of(0));
+        group.run(6000);
+        group.ledger.acceptLoss();
+        override();
+        group.commit(20);
+
+        source.kill();
+        group.blocked.clear();
+        List.of(source, destination).forEach(Machine::start);
+        source.replica.setLeaving(List.of(1));
+        destination.replica.setLeaving(List.of(1));
+        group.commit(1);
+        assertThat(group.leader()).isSameAs(source);
+    }
+
     private void startWithTwoVotersInTheEast() {
         group = new Group(1, 3, 4, LogTuning.TINY);
         group.regions = List.of("east", "east", "west", "west");

@@ -1,0 +1,128 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Two failures after which the replicas that are up have every commit, but cannot know it. An override resumes service and
+ * loses nothing. That they go on without one is what is still wanted.
+ */
+class SecondFailureTest {
+    enum Failures {
+        A_PAUSE_AND_THEN_A_LOSS,
+        A_LOSS_AND_THEN_A_RESTART,
+        A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST
+    }
+
+    private static final Duration A_WHILE = Duration.ofSeconds(30);
+
+    private World world;
+    private Client client;
+    private Tally tally;
+
+    @ParameterizedTest
+    @EnumSource
+    void anOverrideResumesServiceAndLosesNothing(Failures failures) {
+        suffer(failures);
+        world.run(A_WHILE);
+        Operator operator = new Operator(world, "east");
+        List.of(Charter.KEEPERS, 0).forEach(group -> operator.ask(new AdminRequest.OverrideGate(group)));
+
+        assertServes();
+    }
+
+    @Test
+    @ExpectedToFail("a replica that has lost its vote gets it back only from both of the others")
+    void aPauseAndThenALossNeedNoOperator() {
+        suffer(Failures.A_PAUSE_AND_THEN_A_LOSS);
+        assertServes();
+    }
+
+    @Test
+    @ExpectedToFail("the restarted replica cannot tell its disk from an old one while the lost node still has a vote")
+    void aLossAndThenARestartNeedNoOperator() {
+        suffer(Failures.A_LOSS_AND_THEN_A_RESTART);
+        assertServes();
+    }
+
+    @Test
+    @ExpectedToFail("the restarted replica cannot tell its disk from one that predates the end of the move")
+    void aLoneReplicaThatRestartsAsItsDestinationIsLostNeedsNoOperator() {
+        suffer(Failures.A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST);
+        assertServes();
+    }
+
+    @Test
+    @ExpectedToFail("the map has one keeper in each region, and the third cannot know that it has every change")
+    void oneLostDiskInEachOfTwoRegionsLeavesTheMapWithALeader() {
+        start(World.plan());
+        List<SimulatedNode> lost = world.node("east-0").charter().keepers().replicas().subList(0, 2).stream()
+                .map(world.nodes()::get)
+                .toList();
+        lost.forEach(SimulatedNode::destroy);
+        lost.forEach(SimulatedNode::restart);
+        world.run(A_WHILE);
+
+        assertThat(new Operator(world, "south").health().problems()).noneMatch(problem -> problem.contains("map"));
+    }
+
+    private void suffer(Failures failures) {
+        boolean isLone = failures == Failures.A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST;
+        start(World.plan().regions("east").replicas(isLone ? 1 : 3));
+        switch (failures) {
+            case A_PAUSE_AND_THEN_A_LOSS -> {
+                world.node("east-2").pause();
+                world.run(Duration.ofSeconds(5));
+                world.node("east-1").destroy();
+                world.node("east-2").resume();
+            }
+            case A_LOSS_AND_THEN_A_RESTART -> {
+                world.node("east-2").destroy();
+                restart(world.node("east-1"));
+            }
+            case A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST -> {
+                new Operator(world, "east").amend(new Amendment.Drain("east-0"));
+                world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
+                world.nodes().get(world.map().kernel(0).replicas().getFirst()).destroy();
+                world.run(Duration.ofSeconds(1));
+                restart(world.node("east-0"));
+            }
+        }
+    }
+
+    private void start(Plan plan) {
+        world = plan.start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        tally = client.await(Traffic.create(client, "tally", 0));
+        assertThat(client.await(tally.count(1))).isEqualTo(1);
+    }
+
+    private static void restart(SimulatedNode node) {
+        node.crash();
+        node.restart();
+    }
+
+    private void assertServes() {
+        Promise<Long> next = tally.count(2);
+        assertThat(world.runUntil(next::isSettled, Duration.ofMinutes(3)))
+                .as("the call is answered")
+                .isTrue();
+        assertThat(client.await(next)).isEqualTo(2);
+    }
+}
