@@ -5,6 +5,7 @@
 **Cause.** The error was taken for a bug in the program. But a call cannot check a promise that it is given, and no upgrade could read that value.
 
 **Fix.** Such a promise has failed, for `get()`, `failure()` and `succeeded()` alike. Its certainty is `UNKNOWN`, because the call that it stands for did return.
+Data in place of a reference fails only `get()`, since any promise can be viewed as a reference.
 A value of the right kind that this version cannot read, such as a new constant, still parks the step while another version of the program may exist, and always on the class path.
 
 **Cost.** `succeeded()` and `failure()` read the value, and hand it to the next `get()`. A result with a newer constant from *another* program now fails the step, where it waited for an upgrade.

@@ -80,8 +80,9 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         if (outcome instanceof Outcome.Failure failure) {
             return Optional.of(Outcomes.toFailure(failure));
         }
-        boolean needsCheck =
-                outcome != null && value != Scalar.VOID && handle.scope().checksResults();
+        // Any promise can be viewed as a reference, which says nothing of its value.
+        boolean isTyped = value != Scalar.VOID && !(value instanceof Shape.RemoteOf);
+        boolean needsCheck = outcome != null && isTyped && handle.scope().checksResults();
         return needsCheck && unclaimed == null ? check() : Optional.empty();
     }
 
