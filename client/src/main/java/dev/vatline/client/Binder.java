@@ -31,6 +31,7 @@ final class Binder {
     private final Set<Held> missing = new LinkedHashSet<>();
 
     private int unansweredProbes;
+    private boolean hasAskedForNames;
 
     Binder(
             Holdings holdings,
@@ -60,6 +61,14 @@ final class Binder {
         }
         missing.clear();
         return bound;
+    }
+
+    /** A session starts with a short lease, and an empty request gets it a full one. Later ones come unasked. */
+    private void askForNames() {
+        if (!hasAskedForNames) {
+            hasAskedForNames = true;
+            outbox.add(List.of(), null, null, SMALL_ACT_BYTES, _ -> {});
+        }
     }
 
     /** Finds the missing handles, and returns false if one has been given up. */
@@ -95,6 +104,7 @@ final class Binder {
         }
         Draft.Step first = draft.steps.getFirst();
         if (!leases.has(draft.steps.size() + (first instanceof Draft.MakePromise ? 1 : 0) + 2L * missing.size())) {
+            askForNames();
             return false;
         }
         for (Held held : missing) {

@@ -52,7 +52,18 @@ class LeasesTest {
     }
 
     @Test
+    void anEmptyRequestGetsAClientOneFullLease() {
+        assertThat(client.events(Event.Lease.class)).hasSize(1);
+
+        client.refusal(null);
+        client.refusal(null);
+
+        assertThat(client.events(Event.Lease.class)).hasSize(2).last().returns(1 << 18, Event.Lease::serials);
+    }
+
+    @Test
     void aClientCannotSkipToItsNextLease() {
+        client.refusal(null);
         Event.Lease second = client.events(Event.Lease.class).getLast();
 
         assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT)))

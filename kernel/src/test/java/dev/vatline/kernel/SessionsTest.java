@@ -150,20 +150,15 @@ class SessionsTest {
 
     @Test
     void aClientThatStartsOnItsNextLeaseGetsAnother() {
-        Event.Lease second = client.events(Event.Lease.class).getLast();
         // A request that is refused uses its names up too.
-        for (long left = second.serials()
-                        - Names.serial(client.line.fresh(Names.Kind.OBJECT))
-                        + client.events(Event.Lease.class).getFirst().firstSerial()
-                        - 1;
-                left > 0;
-                left -= 50_000) {
-            Act[] acts = new Act[(int) Math.min(left, 50_000)];
+        for (int left = client.events(Event.Lease.class).getFirst().serials() - 32; left > 0; left -= 50_000) {
+            Act[] acts = new Act[Math.min(left, 50_000)];
             Arrays.setAll(acts, _ -> new Act.MakeObject(client.line.fresh(Names.Kind.RECORD)));
             client.send(acts);
         }
         script.settle();
         assertThat(client.events(Event.Lease.class)).hasSize(2);
+        Event.Lease second = client.events(Event.Lease.class).getLast();
         assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT))))
                 .isNull();
         assertThat(client.events(Event.Lease.class)).hasSize(3);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import java.util.function.IntPredicate;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
@@ -40,6 +41,8 @@ public final class Requests {
     private final SessionRows rows;
     private final IdempotencyKeys keys;
     private final Protocol protocol;
+    private final IntPredicate isKernel;
+
     public Observer observer = Observer.NONE;
 
     public Requests(
@@ -51,8 +54,8 @@ public final class Requests {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
-            Protocol protocol) {
-
+            Protocol protocol, IntPredicate isKernel) {
+        this.isKernel = isKernel;
         this.caps = caps;
         this.vats = vats;
         this.effects = effects;
@@ -122,9 +125,7 @@ public final class Requests {
             }
         }
         request.acts().forEach(act -> spend(session, act, reach));
-        if (session.lastSerial >= session.nextLease) {
-            sessions.renewLease(session);
-        }
+        sessions.leases.topUp(session, request.acts().isEmpty());
         session.savedRequest = request.sequence();
         events.noteNews(session.id);
         protocol.router.endStep();
@@ -228,6 +229,11 @@ public final class Requests {
         @Override
         public boolean holds(long name) {
             return events.kept(session, name) > 0 || isOwn(name);
+        }
+
+        @Override
+        public boolean mayCallHost(int kernel) {
+            return kernel == session.maker || isKernel.test(kernel);
         }
 
         @Override

@@ -35,7 +35,7 @@ public final class Sessions {
     private final Vats vats;
     private final Alarms alarms;
     private final Events events;
-    private final Leases leases;
+    final Leases leases;
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
@@ -102,9 +102,7 @@ public final class Sessions {
         leases.lend(session);
     }
 
-    void renewLease(Session session) {
-        leases.renew(session);
-    }
+    
 
     /** Ends the incarnation, and the session too unless it is lasting. */
     void leave(Session session) {

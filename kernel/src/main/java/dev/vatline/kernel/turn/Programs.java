@@ -39,6 +39,11 @@ public interface Programs {
         return 0;
     }
 
+    /** Whether the cluster is known to have, or to have had, a kernel of this number. */
+    default boolean isKernel(int kernel) {
+        return true;
+    }
+
     /** These programs, with their turns run by {@code turns}. */
     default Programs runningWith(Function<Delivery, Turn> turns) {
         return new Programs() {
@@ -50,6 +55,11 @@ public interface Programs {
             @Override
             public long newSecret() {
                 return Programs.this.newSecret();
+            }
+
+            @Override
+            public boolean isKernel(int kernel) {
+                return Programs.this.isKernel(kernel);
             }
 
             @Override

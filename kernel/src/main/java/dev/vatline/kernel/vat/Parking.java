@@ -346,7 +346,7 @@ public final class Parking {
     }
 
     private void pushStep(Vat vat, Stall stall, long id, Continuation step) {
-        long[] promises = Arrays.stream(step.promises).filter(Names::isPromise).toArray();
+        long[] promises = Arrays.stream(step.awaited()).filter(Names::isPromise).toArray();
         steps.push(step.object, stall.steps, new StalledStep(id, promises));
         protocol.clists.mention(vat.id, promises);
         for (long promise : promises) {

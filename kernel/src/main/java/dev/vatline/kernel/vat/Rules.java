@@ -33,6 +33,11 @@ public final class Rules {
             return false;
         }
 
+        /** Only a client can make up a host's name. A call to a kernel that does not exist would wait for ever. */
+        default boolean mayCallHost(int kernel) {
+            return true;
+        }
+
         /** Why a client cannot make this act, or null. */
         @Nullable
         String objection(Act.OfClient act);
@@ -72,7 +77,9 @@ public final class Rules {
                 Names.NONE);
         switch (act) {
             case Act.Send send -> {
-                if (!Names.isHost(send.target())) {
+                if (Names.isHost(send.target())) {
+                    require(rights.mayCallHost(Names.maker(send.target())), "is the host of no kernel", send.target());
+                } else {
                     use(send.target());
                 }
                 check(send.message());

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
@@ -33,7 +34,7 @@ final class ClientProcess extends ActingVoice {
     private final Map<Ref, Result> outcomes = new HashMap<>();
     private final List<Event.Deliver> arriving = new ArrayList<>();
     private Ref published;
-    private long firstSerial = Long.MAX_VALUE;
+    private final Set<Long> ownNames = new HashSet<>();
     private int following;
     private long alarmMillis = Long.MAX_VALUE;
     private boolean dying;
@@ -115,7 +116,7 @@ final class ClientProcess extends ActingVoice {
     private void handle(Event event) {
         following = Math.max(0, following - 1);
         switch (event) {
-            case Event.Lease lease -> firstSerial = Math.min(firstSerial, lease.firstSerial());
+            case Event.Lease _ -> {}
             case Event.Published(String _, long object) -> published = Wording.ref(object);
             case Event.Told told -> {
                 outcomes.put(Wording.ref(told.promise()), Wording.result(told.outcome()));
@@ -162,7 +163,7 @@ final class ClientProcess extends ActingVoice {
 
     /** Whether an object went with an earlier process. */
     private boolean isPredecessors(long object) {
-        return Names.serial(object) < firstSerial && !Wording.ref(object).equals(published);
+        return !ownNames.contains(object) && !Wording.ref(object).equals(published);
     }
 
     private void wakeAll() {
@@ -185,7 +186,9 @@ final class ClientProcess extends ActingVoice {
 
     @Override
     long freshName(Names.Kind kind) {
-        return line.fresh(kind);
+        long name = line.fresh(kind);
+        ownNames.add(name);
+        return name;
     }
 
     @Override

@@ -80,6 +80,11 @@ public final class KernelPrograms implements Programs {
     }
 
     @Override
+    public boolean isKernel(int kernel) {
+        return kernel < topology.regions().size();
+    }
+
+    @Override
     public boolean isReady(Delivery vat) {
         return installed.containsKey(vat.program())
                 || !cache.isLoading(wanted.computeIfAbsent(vat.program(), _ -> startLoading(vat)));

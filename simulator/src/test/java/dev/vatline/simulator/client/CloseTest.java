@@ -3,6 +3,7 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.api.Failure;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
@@ -64,6 +65,25 @@ class CloseTest {
 
         assertThat(world.census().sessions()).isOne();
         assertThat(client.ended()).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail("nobody tells a kernel that was cut off, so its empty session waits until it expires")
+    void aClientThatClosesBeforeTheKernelThatItGaveUpIsBackLeavesNoSessionThere() {
+        SimulatedClient process = world.clientProcess("fickle", "east");
+        Client client = process.client();
+        world.runUntil(() -> world.census().sessions() == 1);
+        SimulatedNode first = world.leaderOf(world.kernelIds().stream()
+                .filter(kernel -> world.kernel(kernel).census().sessions() == 1)
+                .findFirst()
+                .orElseThrow());
+        var cut = world.network().partition(List.of(process.host()), List.of(first.host()));
+        client.kernel();
+        client.close();
+        cut.mend();
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(world.census().sessions()).isZero();
     }
 
     /** A named client first opens another session, to ask where its own is. */

@@ -14,8 +14,8 @@ import dev.vatline.wire.Value;
  */
 public sealed interface Event {
     /**
-     * Serial numbers for the client's fresh names. An incarnation starts with two leases, and gets another each time
-     * that it starts on a new one.
+     * Serial numbers for the client's fresh names. An incarnation starts with one or two leases. It gets a second when
+     * the first runs low or it sends an empty request, and another each time that it starts on a new one.
      */
     record Lease(long firstSerial, int serials) implements Event {}
 
