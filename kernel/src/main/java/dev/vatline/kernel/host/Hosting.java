@@ -106,7 +106,8 @@ public final class Hosting {
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions =
                 new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.successors);
-        requests = new Requests(settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol, programs::isKernel);
+        requests = new Requests(
+                settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol, programs::isKernel);
         clients = new Clients(
                 store,
                 sessions,

@@ -215,7 +215,14 @@ public final class Scheduler {
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
             resume(vat, pacing.continuations.pop(object, pace.continuations), false);
         } else if (!turns.tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
-            deliver(vat, pacing.calls.pop(object, pace.calls));
+            Call call = pacing.calls.pop(object, pace.calls);
+            long noticesBefore = vat.notices.tail();
+            deliver(vat, call);
+            if (vat.notices.tail() > noticesBefore
+                    && !call.steps().first().copies().isEmpty()) {
+                // It may have brought a promise's outcome, and the next mail may have come through that promise.
+                vat.noticesFirst = vat.notices.tail();
+            }
             pace.continuationsFirst = pace.continuations.tail();
         }
         vats.notice(vat.id, object);

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.session;
 
-import java.util.function.IntPredicate;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
@@ -27,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
@@ -54,7 +54,8 @@ public final class Requests {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
-            Protocol protocol, IntPredicate isKernel) {
+            Protocol protocol,
+            IntPredicate isKernel) {
         this.isKernel = isKernel;
         this.caps = caps;
         this.vats = vats;

@@ -102,8 +102,6 @@ public final class Sessions {
         leases.lend(session);
     }
 
-    
-
     /** Ends the incarnation, and the session too unless it is lasting. */
     void leave(Session session) {
         if (session.isLasting) {

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.rig;
 
-import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
@@ -13,6 +12,7 @@ import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,6 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.api.Failure;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
@@ -16,6 +15,7 @@ import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that has closed leaves nothing behind, whatever happens to its kernel's leader meanwhile. */
 class CloseTest {

@@ -28,7 +28,13 @@ class ManyNamesTest {
     @Test
     void aRequestThatNeedsMoreThanTheFirstLeaseGetsThem() {
         int calls = 49_000;
-        Client client = World.plan().regions("east").nodesPerRegion(1).replicas(1).instantDisks().start().client("east");
+        Client client = World.plan()
+                .regions("east")
+                .nodesPerRegion(1)
+                .replicas(1)
+                .instantDisks()
+                .start()
+                .client("east");
         Turnstile turnstile = client.await(client.create("turnstile", Turnstile.class, Blueprint.of(Counting.class)));
 
         // This leaves more than half of the lease, so the kernel lends no more by itself.
