@@ -164,6 +164,13 @@ final class Line implements Connection.Listener {
     }
 
     @Override
+    public void receiving(Connection from) {
+        if (from.equals(connection)) {
+            pulse.heard();
+        }
+    }
+
+    @Override
     public void closed(Connection from, String reason) {
         if (!from.equals(connection)) {
             return;

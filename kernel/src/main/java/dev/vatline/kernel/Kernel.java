@@ -87,6 +87,9 @@ public interface Kernel {
 
     Census census();
 
+    /** The kernels that have acknowledged nothing for this long, though frames wait for them. */
+    List<Integer> stalledPeers(long leastMillis);
+
     /** The connections that have the most under way, largest first. */
     List<Backlog> backlogs(int limit);
 

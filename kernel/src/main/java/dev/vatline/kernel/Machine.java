@@ -266,6 +266,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public List<Integer> stalledPeers(long leastMillis) {
+        return protocol.links.stalledPeers(leastMillis);
+    }
+
+    @Override
     public List<Backlog> backlogs(int limit) {
         return protocol.connections.backlogs(EXAMINED_CONNECTIONS, limit);
     }

@@ -5,6 +5,7 @@ import dev.vatline.kernel.Backlog;
 import dev.vatline.log.Replica;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.NodeReport.StalledLink;
 import dev.vatline.node.ahead.RunAhead;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -175,6 +176,9 @@ final class NodeLoop implements PeerRouter.Listener {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
+        List<StalledLink> stalled = new ArrayList<>();
+        drivers.forEach(driver -> driver.tell(kernel -> kernel.stalledPeers(StalledLink.SECONDS * 1000L)
+                .forEach(peer -> stalled.add(new StalledLink(driver.id(), peer)))));
         List<Activity.Busy> busiest = new ArrayList<>();
         drivers.forEach(driver -> driver.tell(kernel ->
                 kernel.busiestVats(REPORTED_VATS).forEach(vat -> busiest.add(new Activity.Busy(driver.id(), vat)))));
@@ -187,6 +191,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 peers.channels().packetsSent(),
                 replicas.all().stream().map(ReplicaHost::report).toList(),
                 backlogs,
+                stalled,
                 meters.read(tracer, peers.channels().bytesSent(), usage),
                 ClockReport.of(time, loop, replicas.drivers()),
                 new Activity(busiest, keeper == null ? List.of() : keeper.moves()));

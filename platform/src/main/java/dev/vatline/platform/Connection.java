@@ -14,6 +14,9 @@ public interface Connection {
     interface Listener {
         void received(Connection connection, byte[] packet);
 
+        /** Some bytes have come of a packet that is not whole yet. On a slow link that is the only sign of life. */
+        default void receiving(Connection connection) {}
+
         /** Asked before a large packet is read into memory, and again every millisecond or so while it waits. */
         default boolean isReadyFor(int packetBytes) {
             return true;

@@ -87,6 +87,7 @@ final class MadeUpCluster {
                 900 * seconds,
                 List.of(replica(id, census), replica(neighbour(id, -1), null), replica(neighbour(id, -2), null)),
                 backlogs,
+                List.of(),
                 new Vitals(
                         id < REGION_NODES ? "1.1" : "1.0",
                         1_000 * seconds,

@@ -72,7 +72,9 @@ class NodeMetricsTest {
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
         NodeMetrics.write(
-                new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals, clock, Activity.NONE), mayName, out);
+                new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, List.of(), vitals, clock, Activity.NONE),
+                mayName,
+                out);
         return out.toString();
     }
 

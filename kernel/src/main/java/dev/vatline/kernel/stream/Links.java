@@ -410,6 +410,15 @@ public final class Links {
         return link == null ? 0 : link.stalledMillis(nowMillis);
     }
 
+    /** The kernels that have acknowledged nothing for this long, though frames wait for them. */
+    public List<Integer> stalledPeers(long leastMillis) {
+        return links.values().stream()
+                .filter(link -> link.stalledMillis(nowMillis) >= leastMillis)
+                .map(link -> link.peer)
+                .sorted()
+                .toList();
+    }
+
     public long unacknowledgedFrames() {
         return links.values().stream()
                 .mapToLong(link -> link.outbox.sent() - link.outbox.acknowledged())

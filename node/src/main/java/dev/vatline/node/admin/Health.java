@@ -125,6 +125,7 @@ public final class Health {
         List<String> problems = new ArrayList<>();
         addSilentNodes(problems);
         addLeaderlessGroups(problems);
+        addStalledLinks(problems);
         if (!map.unrepaired().isEmpty()) {
             problems.add(
                     "calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
@@ -243,6 +244,31 @@ public final class Health {
             problems.add("%d kernels have no leader: %s".formatted(leaderless.size(), firstOf(leaderless.stream())));
         } else {
             leaderless.forEach(kernel -> problems.add(Charter.show(kernel) + " has no leader"));
+        }
+    }
+
+    /** A link to a kernel that has no leader is no further news. */
+    private void addStalledLinks(List<String> problems) {
+        List<String> stalled = new ArrayList<>();
+        for (NodeReport node : reports.nodes()) {
+            for (NodeReport.StalledLink link : node.stalledLinks()) {
+                Lead sender = lead(link.from());
+                Lead receiver = lead(link.to());
+                if (sender != null && sender.node == node.node() && receiver != null) {
+                    stalled.add("from kernel %d on %s to kernel %d on %s"
+                            .formatted(
+                                    link.from(),
+                                    names(List.of(node.node())),
+                                    link.to(),
+                                    names(List.of(receiver.node))));
+                }
+            }
+        }
+        if (!stalled.isEmpty()) {
+            problems.add("calls have not got through for %d seconds or more: %s"
+                    .formatted(
+                            NodeReport.StalledLink.SECONDS,
+                            stalled.size() > MOST_NAMED ? firstOf(stalled.stream()) : String.join(", ", stalled)));
         }
     }
 

@@ -23,9 +23,15 @@ public record NodeReport(
         long packetsSent,
         List<ReplicaReport> replicas,
         List<Backlog> backlogs,
+        List<StalledLink> stalledLinks,
         Vitals vitals,
         ClockReport clock,
         Activity activity) {
+    /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. */
+    public record StalledLink(int from, int to) {
+        public static final int SECONDS = 5;
+    }
+
     /** Adds the report of another of the same node's loops. */
     public NodeReport plus(NodeReport other) {
         return new NodeReport(
@@ -36,6 +42,8 @@ public record NodeReport(
                 packetsSent + other.packetsSent,
                 Stream.concat(replicas.stream(), other.replicas.stream()).toList(),
                 Stream.concat(backlogs.stream(), other.backlogs.stream()).toList(),
+                Stream.concat(stalledLinks.stream(), other.stalledLinks.stream())
+                        .toList(),
                 vitals.plus(other.vitals),
                 clock.plus(other.clock),
                 activity.plus(other.activity));
@@ -47,6 +55,7 @@ public record NodeReport(
             to.text(backlog.source()).number(backlog.kernel() + 1L).number(backlog.undeliveredBytes());
             to.flag(backlog.isPaced()).flag(backlog.isCut());
         });
+        out.list(stalledLinks, Records::write);
         Records.write(vitals, out);
         Records.write(clock, out);
         Records.write(activity, out);
@@ -61,6 +70,7 @@ public record NodeReport(
                 in.number(),
                 in.list(ReplicaReport::read),
                 in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())),
+                in.list(from -> Records.read(StalledLink.class, from)),
                 Records.read(Vitals.class, in),
                 Records.read(ClockReport.class, in),
                 Records.read(Activity.class, in));

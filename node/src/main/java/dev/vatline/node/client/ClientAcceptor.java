@@ -13,6 +13,8 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -26,12 +28,16 @@ public final class ClientAcceptor implements Acceptor {
         void take(AdminRequest request, String holder, Consumer<AdminReply> reply);
     }
 
+    /** Past its limit a node takes this many connections of each token that can administer. They can have no session. */
+    private static final int SPARE_PLACES = 16;
+
     private final Self self;
     private final List<LoopClients> loops;
     private final Capacity capacity;
     private final TokenCheck tokens;
     private final Operators operators;
     private final AtomicInteger connected = new AtomicInteger();
+    private final Map<String, Integer> spareByToken = new ConcurrentHashMap<>();
 
     public ClientAcceptor(
             Self self, List<LoopClients> loops, Capacity capacity, TokenCheck tokens, Operators operators) {
@@ -49,13 +55,19 @@ public final class ClientAcceptor implements Acceptor {
 
     /** Gives a client whose token was recognized its port, or refuses it. */
     void admit(Accepted connection, Token token, long mapVersion, TokenCheck.Asker handshake) {
-        if (connected.get() >= capacity.clients) {
-            handshake.refused(Cause.UNAVAILABLE, "this node has its limit of " + capacity.clients + " clients");
+        boolean isSpare = connected.get() >= capacity.clients;
+        if (isSpare && (!token.grant().administer() || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
+            handshake.refused(Cause.UNAVAILABLE, fullness());
             return;
         }
-        connected.incrementAndGet();
+        if (isSpare) {
+            spareByToken.merge(token.digest(), 1, Integer::sum);
+        } else {
+            connected.incrementAndGet();
+        }
         LoopClients first = loops.getFirst();
-        connection.moveTo(first.loop, new ClientPort(this, self, first, connection, token).welcome(mapVersion));
+        connection.moveTo(
+                first.loop, new ClientPort(this, self, first, connection, token, isSpare).welcome(mapVersion));
         connection.admit();
     }
 
@@ -63,8 +75,16 @@ public final class ClientAcceptor implements Acceptor {
         return new FromNode.Pong(Pings.idleSlowdown(connected.get()));
     }
 
-    void left() {
-        connected.decrementAndGet();
+    String fullness() {
+        return "this node has its limit of " + capacity.clients + " clients";
+    }
+
+    void left(Token token, boolean wasSpare) {
+        if (wasSpare) {
+            spareByToken.computeIfPresent(token.digest(), (_, places) -> places == 1 ? null : places - 1);
+        } else {
+            connected.decrementAndGet();
+        }
     }
 
     int mostPacketBytes() {

@@ -55,6 +55,10 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private final Self self;
     private final Accepted connection;
     private final Token token;
+
+    /** Whether it came past the node's limit of clients, and so may only administer. */
+    private final boolean isSpare;
+
     private LoopClients home;
     private Stage stage = new Welcomed();
 
@@ -66,7 +70,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private long earlyBytes;
     private int idleTicks;
 
-    ClientPort(ClientAcceptor acceptor, Self self, LoopClients home, Accepted connection, Token token) {
+    ClientPort(
+            ClientAcceptor acceptor, Self self, LoopClients home, Accepted connection, Token token, boolean isSpare) {
+        this.isSpare = isSpare;
         this.acceptor = acceptor;
         this.self = self;
         this.home = home;
@@ -103,6 +109,16 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         }
     }
 
+    /** The client's pings are behind its packet, and it cannot see what has left its own machine. */
+    @Override
+    public void receiving(Connection from) {
+        idleTicks = 0;
+        if (home.loop.steadyNanos() - reassuredNanos > REASSURE_NANOS) {
+            reassuredNanos = home.loop.steadyNanos();
+            pong();
+        }
+    }
+
     /** A client whose packet waits cannot have its pings read, and must not take this node for dead. */
     @Override
     public boolean isReadyFor(int packetBytes) {
@@ -114,11 +130,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                             .formatted(packetBytes, mostBytes));
             return false;
         }
-        idleTicks = 0;
-        if (home.loop.steadyNanos() - reassuredNanos > REASSURE_NANOS) {
-            reassuredNanos = home.loop.steadyNanos();
-            pong();
-        }
+        receiving(connection);
         return stage instanceof Attached attached ? attached.driver.hasRoomForBulk() : stage instanceof Welcomed;
     }
 
@@ -218,6 +230,10 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     }
 
     private void attach(int kernel) {
+        if (isSpare) {
+            refuse(Cause.UNAVAILABLE, acceptor.fullness());
+            return;
+        }
         if (kernel >= told.kernels().size()) {
             redirect(ClusterMap.NOBODY);
             return;
@@ -320,7 +336,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             case Waiting waiting -> home.replicas.forget(waiting.kernel, this);
             case Welcomed _ -> {}
         }
-        acceptor.left();
+        acceptor.left(token, isSpare);
         home.ports.remove(this);
     }
 }

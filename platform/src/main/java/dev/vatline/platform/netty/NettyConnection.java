@@ -381,6 +381,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
                 reader.discard();
             }
             deliver();
+            if (!suspended && !closing && listener != null && reader.isInPacket()) {
+                listener.receiving(NettyConnection.this);
+            }
         }
 
         @Override

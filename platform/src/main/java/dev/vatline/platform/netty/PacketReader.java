@@ -44,6 +44,11 @@ final class PacketReader {
         return packet == null && readLength() && !needsAdmission();
     }
 
+    /** Whether it has read a part of a packet. */
+    boolean isInPacket() {
+        return packet != null;
+    }
+
     int length() {
         return length;
     }

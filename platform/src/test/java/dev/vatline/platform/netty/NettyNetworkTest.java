@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class NettyNetworkTest extends TwoNodes {
@@ -145,5 +146,22 @@ class NettyNetworkTest extends TwoNodes {
         dial(ann).send(numbered(1, 4));
         assertThat(numberOf(arrival().inbox().next())).isEqualTo(1);
         assertThat(timerRan.get(60, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
+    void aLargePacketIsHeardOfBeforeItIsWhole() throws Exception {
+        var signs = new AtomicInteger();
+        var heard = new Inbox() {
+            @Override
+            public void receiving(Connection connection) {
+                signs.incrementAndGet();
+            }
+        };
+        listen(_ -> heard);
+
+        dial(ann).send(new byte[1 << 20]);
+
+        assertThat(heard.next()).hasSize(1 << 20);
+        assertThat(signs).hasPositiveValue();
     }
 }

@@ -183,8 +183,16 @@ class AccessTest {
                 .start();
         small.client("east").kernel();
 
-        assertThat(Probe.client(small, "east-0", World.TOKEN).refusal().message())
+        Operator administrator = new Operator(small, "east");
+        administrator.amend(new Amendment.Issue(TELLER));
+
+        assertThat(Probe.client(small, "east-0", SECRET).refusal().message()).contains("limit of 1 clients");
+        assertThat(Probe.client(small, "east-0", World.TOKEN)
+                        .send(new ToNode.Attach(0).encode())
+                        .refusal()
+                        .message())
                 .contains("limit of 1 clients");
+        administrator.amend(new Amendment.Revoke(TELLER.name()));
     }
 
     @Test

@@ -1,0 +1,84 @@
+package dev.vatline.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** Bytes that are moving count as life, however long their packet takes. */
+class SlowLinkTest {
+    private static final long TICK_NANOS = 100_000_000;
+    private static final int BYTES_A_TICK = 200;
+
+    private final World world = World.plan().regions("east").start();
+    private int dials;
+
+    @Test
+    void aResultThatTakesAMinuteToArriveComesOnItsFirstConnection() {
+        SimulatedClient process = world.clientProcess("far", "east");
+        Dialer slow = (address, loop, listener) -> {
+            dials++;
+            return process.host().dial(address, loop, new Trickle(loop, listener));
+        };
+        ClientOptions options = ClientOptions.of(List.of(Host.addressOf("east-0")), null, World.TOKEN);
+        Client client = Client.open(options, process.loop(), slow, world.random(), world::runUntil);
+        Desk desk = ClientTestBase.desk(client, "desk", 1);
+        var load = client.<byte[]>newPromise();
+        int dialsBefore = dials;
+
+        load.resolver().resolve(new byte[120_000]);
+        byte[] echoed = client.await(load.promise(), Duration.ofMinutes(2));
+
+        assertThat(echoed).hasSize(120_000);
+        assertThat(client.await(desk.note(1))).isOne();
+        assertThat(dials).isEqualTo(dialsBefore);
+    }
+
+    /** Hands over what a connection receives at 2 kB a second. */
+    private static final class Trickle implements Connection.Listener {
+        private final Loop loop;
+        private final Connection.Listener listener;
+        private final Queue<byte[]> packets = new ArrayDeque<>();
+
+        Trickle(Loop loop, Connection.Listener listener) {
+            this.loop = loop;
+            this.listener = listener;
+        }
+
+        @Override
+        public void received(Connection connection, byte[] packet) {
+            packets.add(packet);
+            if (packets.size() == 1) {
+                pass(connection, packet.length);
+            }
+        }
+
+        @Override
+        public void closed(Connection connection, String reason) {
+            listener.closed(connection, reason);
+        }
+
+        private void pass(Connection connection, int missingBytes) {
+            if (missingBytes > BYTES_A_TICK) {
+                listener.receiving(connection);
+                loop.schedule(TICK_NANOS, () -> pass(connection, missingBytes - BYTES_A_TICK));
+                return;
+            }
+            listener.received(connection, packets.remove());
+            if (!packets.isEmpty()) {
+                pass(connection, packets.element().length);
+            }
+        }
+    }
+}

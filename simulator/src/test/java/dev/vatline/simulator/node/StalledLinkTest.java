@@ -1,0 +1,37 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StalledLinkTest {
+    private final World world = World.plan().regions("east", "west").start();
+    private final Operator operator = new Operator(world, "east");
+
+    @Test
+    void statusNamesTwoLeadersThatCannotReachEachOther() {
+        operator.awaitHealthy();
+        Client client = world.clientProcess("payer", "east", options -> options.onKernel(1))
+                .client();
+        Traffic.Tally far = client.await(Traffic.create(client, "far", 4));
+        var cut = world.network()
+                .partition(
+                        List.of(world.leaderOf(1).host()),
+                        List.of(world.leaderOf(4).host()));
+
+        Promise<?> counted = far.count(1);
+        world.run(Duration.ofSeconds(8));
+
+        assertThat(counted.isSettled()).isFalse();
+        assertThat(operator.health().problems())
+                .anyMatch(problem -> problem.contains("from kernel 1 on east-1 to kernel 4 on west-1"));
+        cut.mend();
+        client.await(counted);
+        operator.awaitHealthy();
+    }
+}
