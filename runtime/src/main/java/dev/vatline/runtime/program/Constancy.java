@@ -49,6 +49,7 @@ final class Constancy {
             """);
 
     private static final List<String> EMPTYING_METHODS = List.of("clear", "invalidateAll", "reset");
+    private static final List<String> CLEARING_METHODS = List.of("clear");
 
     /** Names something that could change however it is used. */
     static final class Changeable extends Exception {
@@ -63,11 +64,13 @@ final class Constancy {
 
     private final ProgramLoader loader;
     private final Origins origins;
+    private final List<String> emptyingMethods;
     private final Consumer<Object> ownObjects;
     private final IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
 
     /** @param ownObjects is given each object of the program's own classes that is met, to judge */
-    Constancy(ProgramLoader loader, Origins origins, Consumer<Object> ownObjects) {
+    Constancy(ProgramLoader loader, Origins origins, boolean allowsCaches, Consumer<Object> ownObjects) {
+        emptyingMethods = allowsCaches ? CLEARING_METHODS : EMPTYING_METHODS;
         this.loader = loader;
         this.origins = origins;
         this.ownObjects = ownObjects;
@@ -106,7 +109,7 @@ final class Constancy {
             ownObjects.accept(value);
             return 0;
         } else if (!value.getClass().isArray() && loader.isOfLibrary(value.getClass())) {
-            if (EMPTYING_METHODS.stream().anyMatch(method -> canCall(value, method))) {
+            if (emptyingMethods.stream().anyMatch(method -> canCall(value, method))) {
                 throw new Changeable(value);
             }
             return 0;

@@ -33,6 +33,10 @@ public final class LoadedProgram extends MeteredCode {
 
     private final ProgramLoader loader;
     private final List<String> classNames;
+
+    /** Reasons not to deploy it, which do not stop a version that is already deployed. */
+    private final List<String> objections;
+
     private volatile @Nullable ProgramCopies copies;
     private volatile boolean hasBrokenCallSite;
 
@@ -46,7 +50,8 @@ public final class LoadedProgram extends MeteredCode {
         loader = new ProgramLoader(rewriter);
         List<Class<?>> classes = new ArrayList<>();
         Origins origins = Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, places))));
-        new Statics(loader, places, origins).check(classes);
+        ProgramRefused.throwIfAny(new Statics(loader, places, origins, true).problems(classes));
+        objections = jar.libraries().isEmpty() ? List.of() : new Statics(loader, places, origins, false).problems(classes);
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
         copies = jar.libraries().isEmpty() ? null : new ProgramCopies(this);
@@ -54,6 +59,17 @@ public final class LoadedProgram extends MeteredCode {
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
     public static LoadedProgram load(byte[] jar) {
+        return loadDeployed(jar).requireDeployable();
+    }
+
+    /** Throws {@link ProgramRefused} if it must not become a program's new version. */
+    public LoadedProgram requireDeployable() {
+        ProgramRefused.throwIfAny(objections);
+        return this;
+    }
+
+    /** As {@link #load}, but it takes a static cache of a library's, which an earlier release deployed. */
+    static LoadedProgram loadDeployed(byte[] jar) {
         try {
             return loadOnce(jar);
         } catch (OutOfMemoryError _) {

@@ -62,7 +62,7 @@ public final class ProgramCache {
                 throw refusal;
             }
             // Threads that race each load a copy, and none waits for another.
-            program = LoadedProgram.load(jar.get());
+            program = LoadedProgram.loadDeployed(jar.get());
             loaded.values().removeIf(reference -> reference.refersTo(null));
             loaded.put(digest, new SoftReference<>(program));
         }

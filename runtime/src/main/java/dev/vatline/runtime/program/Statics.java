@@ -22,17 +22,20 @@ final class Statics {
 
     private final ProgramLoader loader;
     private final SourceLines places;
+    private final boolean allowsCaches;
     private final Constancy constancy;
     private final Deque<Object> ownObjects = new ArrayDeque<>();
     private final Set<Followed> followed = new HashSet<>();
 
-    Statics(ProgramLoader loader, SourceLines places, Origins origins) {
+    /** @param allowsCaches whether a library's object passes although the program changes it */
+    Statics(ProgramLoader loader, SourceLines places, Origins origins, boolean allowsCaches) {
+        this.allowsCaches = allowsCaches;
         this.loader = loader;
         this.places = places;
-        constancy = new Constancy(loader, origins, ownObjects::add);
+        constancy = new Constancy(loader, origins, allowsCaches, ownObjects::add);
     }
 
-    void check(Collection<Class<?>> classes) {
+    List<String> problems(Collection<Class<?>> classes) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
             for (Field field : type.getDeclaredFields()) {
@@ -52,7 +55,7 @@ final class Statics {
                 }
             }
         }
-        ProgramRefused.throwIfAny(problems);
+        return problems;
     }
 
     private void checkObject(Object value) throws Changeable {
@@ -91,7 +94,7 @@ final class Statics {
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         Object value = read(field, owner);
         int levels = constancy.openLevels(value);
-        if (value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
+        if (!allowsCaches && value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
             for (Site site : accesses(field)) {
                 Site change =
                         SourceLines.isWrite(site) || site.isIn("<clinit>") ? null : SharedValueFlow.firstChange(site);

@@ -221,6 +221,19 @@ class LibrariesTest {
     }
 
     @Test
+    void aStaticCacheThatAnEarlierReleaseDeployedStillRunsButCannotBeDeployed() {
+        byte[] jar = jar(
+                GUAVA,
+                "com.google.common.cache.*",
+                "RATES.put(1, 7); result = RATES.getIfPresent(1);",
+                "static final Cache<Integer, Integer> RATES = CacheBuilder.newBuilder().build();");
+        Bench stored = bench(new ProgramCache(Runnable::run).get("digest", () -> jar), "app");
+        assertThat(stored.ask(stored.create("app.App"), "run")).isEqualTo(7L);
+
+        assertThatThrownBy(() -> LoadedProgram.load(jar)).hasMessageContaining("the static field RATES holds");
+    }
+
+    @Test
     void aLibrarysConstantCanBeAddedToAndALocalObjectChanged() {
         assertThat(
                         run(
@@ -456,6 +469,10 @@ class LibrariesTest {
     }
 
     private static LoadedProgram load(List<Class<?>> libraries, String imports, String body, String members) {
+        return LoadedProgram.load(jar(libraries, imports, body, members));
+    }
+
+    private static byte[] jar(List<Class<?>> libraries, String imports, String body, String members) {
         Map<String, byte[]> files = new TreeMap<>(Jars.classes("""
                 %s interface Job extends Remote { Promise<Object> run() throws Exception; %s }
                 class App extends Durable<Void> implements Job { int count;
@@ -475,7 +492,7 @@ class LibrariesTest {
                     "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
         }
         libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
-        return LoadedProgram.load(Jars.zip(files));
+        return Jars.zip(files);
     }
 
     private static byte[] jarOf(Class<?> type) {
