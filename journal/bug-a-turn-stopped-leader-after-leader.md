@@ -11,6 +11,7 @@ same message, and no kernel had a quorum. Nodes that ran out of heap often ended
 |---|---|
 | The turn goes on for 2 s past its limit, or uses 30 s of processor time where there is no limit. Its node exits 8 s later. | Proven |
 | The heap is full, and the turn has allocated a quarter of it | Proven |
+| The turn calls `System.exit` | Proven |
 | The process or the kernel failed in any other way during the turn, or while saving its effects | Suspected. The next leader runs it, and a failure in that very run proves it. |
 
 Two crashes in equal calls are no proof, since a busy object's calls are all equal. A process that is killed has no last words, so for a leadership's first 30 s each turn is

@@ -28,6 +28,8 @@ class FatalTurnsIT {
 
         Promise<Void> halt();
 
+        Promise<Void> exit();
+
         Promise<String> throwElsewhere();
     }
 
@@ -42,6 +44,12 @@ class FatalTurnsIT {
         @Override
         public Promise<Void> halt() {
             Runtime.getRuntime().halt(1);
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> exit() {
+            System.exit(0);
             return Promise.done();
         }
 
@@ -95,6 +103,18 @@ class FatalTurnsIT {
             assertThat(Files.readString(log))
                     .contains("failed twice while it ran", "no thread of the node's")
                     .doesNotContain("Exiting");
+        }
+    }
+
+    @Test
+    void aTurnThatTellsItsProcessToExitIsParked() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(1));
+                Client client = Client.connect(cluster.operatorOptions())) {
+            var _ = create(client, "rash").exit();
+
+            superviseUntilParked(cluster);
+
+            assertThat(cluster.nodes().getFirst().logFile()).content().contains("in vat rash asked for it");
         }
     }
 

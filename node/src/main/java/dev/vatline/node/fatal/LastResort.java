@@ -1,5 +1,6 @@
 package dev.vatline.node.fatal;
 
+import java.util.stream.Stream;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.runtime.fatal.Charge;
@@ -66,6 +67,19 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     /** On the thread of a kernel that threw what it never should. Its next leader would do the same. */
     public void kernelThrew(Throwable bug) {
         blame(Thread.currentThread(), bug);
+    }
+
+    /** Comes first when the process is told to exit, which a class-path turn can do too. */
+    public void exiting() {
+        for (RunningTurn turn : running.all()) {
+            if (Stream.of(turn.thread().getStackTrace()).anyMatch(it -> it.getClassName().equals("java.lang.Shutdown"))) {
+                culprits.accuse(turn, Charge.EXITED);
+                LOG.error("Exiting, because {} asked for it. The next leader will park it", turn);
+                LockSupport.parkNanos(LAST_WORDS_NANOS);
+                // That turn's loop will never hand over its kernels.
+                process.halt(EXIT_CRASHED);
+            }
+        }
     }
 
     @Override

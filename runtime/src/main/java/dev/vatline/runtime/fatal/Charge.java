@@ -6,7 +6,8 @@ public enum Charge {
     SUSPECTED("it was running when a node failed"),
     STUCK("it passed its limit of time, and could not be stopped"),
     FILLED_HEAP("it filled a node's heap"),
-    REPEATED("a node or its kernel failed twice while it ran");
+    REPEATED("a node or its kernel failed twice while it ran"),
+    EXITED("it told its node's process to exit");
 
     private final String reason;
 
