@@ -1,6 +1,5 @@
 package dev.vatline.node.fatal;
 
-import java.util.stream.Stream;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.runtime.fatal.Charge;
@@ -15,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +72,8 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     /** Comes first when the process is told to exit, which a class-path turn can do too. */
     public void exiting() {
         for (RunningTurn turn : running.all()) {
-            if (Stream.of(turn.thread().getStackTrace()).anyMatch(it -> it.getClassName().equals("java.lang.Shutdown"))) {
+            if (Stream.of(turn.thread().getStackTrace())
+                    .anyMatch(it -> it.getClassName().equals("java.lang.Shutdown"))) {
                 culprits.accuse(turn, Charge.EXITED);
                 LOG.error("Exiting, because {} asked for it. The next leader will park it", turn);
                 LockSupport.parkNanos(LAST_WORDS_NANOS);

@@ -78,6 +78,7 @@ record Registry(
     Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent) {
         String digest = Jar.digest(jar);
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
+            var _ = cache.get(digest, () -> jar).requireDeployable();
             return Optional.of(schemaOf(digest, jar));
         }
         Registration before = settled(name);
@@ -87,7 +88,8 @@ record Registry(
             throw new Refusals.ProgramExists(name);
         }
         Schema saved = saved(name, before);
-        Collection<ObjectType> types = cache.get(digest, () -> jar).durableTypes();
+        Collection<ObjectType> types =
+                cache.get(digest, () -> jar).requireDeployable().durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types));
         List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         if (!problems.isEmpty()) {

@@ -51,7 +51,8 @@ public final class LoadedProgram extends MeteredCode {
         List<Class<?>> classes = new ArrayList<>();
         Origins origins = Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, places))));
         ProgramRefused.throwIfAny(new Statics(loader, places, origins, true).problems(classes));
-        objections = jar.libraries().isEmpty() ? List.of() : new Statics(loader, places, origins, false).problems(classes);
+        objections =
+                jar.libraries().isEmpty() ? List.of() : new Statics(loader, places, origins, false).problems(classes);
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
         copies = jar.libraries().isEmpty() ? null : new ProgramCopies(this);

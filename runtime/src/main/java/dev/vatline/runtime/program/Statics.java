@@ -94,7 +94,10 @@ final class Statics {
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         Object value = read(field, owner);
         int levels = constancy.openLevels(value);
-        if (!allowsCaches && value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
+        if (!allowsCaches
+                && value != null
+                && loader.isOfLibrary(value.getClass())
+                && followed.add(new Followed(field, 0))) {
             for (Site site : accesses(field)) {
                 Site change =
                         SourceLines.isWrite(site) || site.isIn("<clinit>") ? null : SharedValueFlow.firstChange(site);

@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Names;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -230,7 +234,12 @@ class LibrariesTest {
         Bench stored = bench(new ProgramCache(Runnable::run).get("digest", () -> jar), "app");
         assertThat(stored.ask(stored.create("app.App"), "run")).isEqualTo(7L);
 
-        assertThatThrownBy(() -> LoadedProgram.load(jar)).hasMessageContaining("the static field RATES holds");
+        Bench host = Bench.onClassPath();
+        List<Act.Await> steps =
+                Bench.acts(host.call(Names.host(0), "release", "app", jar, FrontDesk.Intent.DEPLOY), Act.Await.class);
+        host.settle(steps.getLast().promises()[0], Outcome.Data.NOTHING);
+        assertThat(host.resume(steps.get(steps.size() - 2)).outcome().toString())
+                .contains("the static field RATES holds");
     }
 
     @Test
