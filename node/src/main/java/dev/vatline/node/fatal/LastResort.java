@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 public final class LastResort implements Thread.UncaughtExceptionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
     private static final int EXIT_CRASHED = 70;
-    private static final int RESERVE_BYTES = 512 << 10;
+
+    /** At least half of one of G1's regions, so that letting it go frees a whole one. */
+    private static final int RESERVE_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 512 << 10, 16 << 20);
+
     private static final long LAST_WORDS_NANOS = 3 * PeerPolicy.TICK_NANOS;
 
     /** A deployed turn can allocate this much at most: an eighth to read its object, and an eighth to run. */
@@ -35,6 +38,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     /** Writing these needs no memory. */
     private final byte[] heapIsFull = "ERROR Exiting, because the heap is full\n".getBytes(StandardCharsets.UTF_8);
 
+    private final byte[] nothing = {};
     private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
     private final Thread starter = Thread.currentThread();
     private final Runtime process = Runtime.getRuntime();
@@ -44,6 +48,11 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
 
     private volatile RunningTurns running = new RunningTurns(null);
     private volatile Culprits culprits = new Culprits();
+
+    public LastResort() {
+        // This writes nothing. Linking these calls when the heap is full would fail.
+        say(isHeapFull(new Error()) ? heapIsFull : nothing);
+    }
 
     /** Starts to watch the turns of a node that has locked this data folder. */
     public Culprits watch(Path folder) {
@@ -69,8 +78,15 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         blame(Thread.currentThread(), bug);
     }
 
-    /** Comes first when the process is told to exit, which a class-path turn can do too. */
-    public void exiting() {
+    /** What to run when the process is told to exit, which a class-path turn can do too. */
+    public Runnable before(Runnable stop) {
+        return () -> {
+            haltIfTurnIsExiting();
+            stop.run();
+        };
+    }
+
+    private void haltIfTurnIsExiting() {
         for (RunningTurn turn : running.all()) {
             if (Stream.of(turn.thread().getStackTrace())
                     .anyMatch(it -> it.getClassName().equals("java.lang.Shutdown"))) {
@@ -85,15 +101,12 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
 
     @Override
     public void uncaughtException(Thread thread, Throwable failure) {
-        if (!thread.equals(starter) && !thread.getName().startsWith("vatline-")) {
-            LOG.error("{}, which is no thread of the node's, ended with an error", thread.getName(), failure);
+        if (isSurvivable(thread, failure)) {
             return;
         }
         try {
             reserve = null;
-            if (failure instanceof OutOfMemoryError) {
-                sayHeapIsFull();
-            }
+            say(isHeapFull(failure) ? heapIsFull : nothing);
             try {
                 LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
             } finally {
@@ -110,7 +123,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     private boolean blame(Thread thread, Throwable failure) {
         boolean isAnyAccused = false;
         for (RunningTurn turn : running.all()) {
-            boolean hasFilledHeap = failure instanceof OutOfMemoryError && turn.allocatedBytes() > GUILTY_BYTES;
+            boolean hasFilledHeap = isHeapFull(failure) && turn.allocatedBytes() > GUILTY_BYTES;
             if (hasFilledHeap || turn.thread().equals(thread)) {
                 Charge charge = hasFilledHeap ? Charge.FILLED_HEAP : turn.chargeOnFailure();
                 culprits.accuse(turn, charge);
@@ -121,9 +134,26 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         return isAnyAccused;
     }
 
-    private void sayHeapIsFull() {
+    /** An error on a thread that a class-path program started is only logged. This never throws. */
+    private boolean isSurvivable(Thread thread, Throwable failure) {
         try {
-            log.write(heapIsFull);
+            if (thread.equals(starter) || thread.getName().startsWith("vatline-")) {
+                return false;
+            }
+            LOG.error("{}, which is no thread of the node's, ended with an error", thread.getName(), failure);
+            return true;
+        } catch (Throwable noRoom) {
+            return false;
+        }
+    }
+
+    private static boolean isHeapFull(Throwable failure) {
+        return failure instanceof OutOfMemoryError;
+    }
+
+    private void say(byte[] words) {
+        try {
+            log.write(words);
         } catch (IOException _) {
             // There is nowhere else to say it.
         }
