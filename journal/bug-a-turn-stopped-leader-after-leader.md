@@ -24,4 +24,4 @@ memory. Only the node's own threads end it.
 **Costs.** A small object and a counter's reading for each turn. A new message between nodes. A stuck turn costs one node's process, and a turn that kills its process outright can cost several restarts.
 Such a parked turn is not retried by an upgrade or a new leader, since that could end another node.
 
-**Test.** `CulpritsTest`, `FatalTurnsIT`, `ParkingTest.aTurnThatStoppedANodeIsRetriedOnlyByAnOperator`.
+**Test.** `CulpritsTest`, `FatalTurnsIT`, `LastResortTest`, `ParkingTest.aTurnThatStoppedANodeIsRetriedOnlyByAnOperator`.

@@ -37,8 +37,7 @@ public final class NodeMain {
         Thread.setDefaultUncaughtExceptionHandler(resort);
         CheckpointTrial trial = CheckpointTrial.start(config.data());
         try (NodeProcess process = NodeProcess.start(config, resort)) {
-            Runtime.getRuntime()
-                    .addShutdownHook(new Thread(resort.before(process::close), "vatline-stop"));
+            Runtime.getRuntime().addShutdownHook(new Thread(resort.before(process::close), "vatline-stop"));
             var over = new CompletableFuture<Optional<String>>();
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
             process.node().whenDisplaced(why -> over.complete(Optional.of(why)));
