@@ -187,7 +187,7 @@ always remain. A restart before then waits for that peer, and so does a new grou
 of three replicas have empty or damaged disks and the third is not leading, because the third may lack commits.
 
 A founder that has not joined yet has an empty disk too. So a group's first election needs every founder, and while no disk has a
-term, the gate opens however many are empty. One case still needs an override, and loses
+term, the gate opens however many are empty. For the map and a cluster's first kernels, one case still needs an override, and loses
 nothing by it: a founder's new log is damaged before either of the other two has joined, and neither remembers its answer from before.
 
 A newcomer joins as a learner, and votes once it has caught up. A member that is silent is removed before its

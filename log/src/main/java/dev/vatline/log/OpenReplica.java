@@ -54,6 +54,10 @@ final class OpenReplica implements Replica {
 
     private String lastProblem = "";
     private @Nullable Memory memory;
+
+    /** What a whole member had when it met damage, until it is a member again. */
+    private @Nullable Memory beforeDamage;
+
     private @Nullable Stashed stashed;
     private Loop.@Nullable Timer ticker;
 
@@ -260,14 +264,18 @@ final class OpenReplica implements Replica {
             join(recovery, memory.pledge);
             return;
         }
+        if (recovery.damage().isEmpty()) {
+            beforeDamage = null;
+        } else if (memory != null && !memory.pledge.isImpaired() && !floor.isAbove(memory.synced)) {
+            beforeDamage = memory;
+        }
         memory = null;
-        phase = new Waiting(
-                recovery,
-                new RejoinCheck(
-                        context.self(),
-                        recovery.answer(
-                                context.random().nextLong(), context.wishes().mapVersion()),
-                        context.peers()));
+        Answer own = recovery.answer(
+                context.random().nextLong(),
+                beforeDamage == null ? 0 : beforeDamage.pledge.term(),
+                context.wishes().mapVersion());
+        LogPosition held = beforeDamage == null ? null : beforeDamage.synced;
+        phase = new Waiting(recovery, new RejoinCheck(context.self(), own, held, context.peers()));
         tick();
     }
 
@@ -293,6 +301,7 @@ final class OpenReplica implements Replica {
         long salt = context.random().nextLong();
         scope.offload(() -> recovery.adopt(pledge, salt), () -> {
             trouble.clear();
+            beforeDamage = null;
             Member member = new Member(context, scope, recovery, floor, this::install);
             phase = new Serving(member);
             member.start();

@@ -136,12 +136,13 @@ final class Recovery {
         return !checkpointDamage.isEmpty();
     }
 
-    Answer answer(long nonce, long mapVersion) {
+    /** @param knownTerm a term that the replica remembers, though its files may not */
+    Answer answer(long nonce, int knownTerm, long mapVersion) {
         Log log = files.log();
         boolean isDamaged = !damage().isEmpty();
         return new Answer(
                 nonce,
-                Math.max(files.pledge().term(), log.last().term()),
+                Math.max(knownTerm, Math.max(files.pledge().term(), log.last().term())),
                 log.last(),
                 log.position(files.commitIndex()),
                 true,

@@ -16,10 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** What the replicas of a group have told one of them since it began to ask, with its own answer, and what that proves. */
 final class Answers {
     private final int self;
+
+    /** The end of the asker's log before it met damage, if it has not restarted since, and had forgotten nothing until then. */
+    private final @Nullable LogPosition held;
+
     private final NavigableMap<Integer, Answer> byMember = new TreeMap<>();
 
-    Answers(int self, Answer own) {
+    Answers(int self, Answer own, @Nullable LogPosition held) {
         this.self = self;
+        this.held = held;
         byMember.put(self, own);
     }
 
@@ -61,7 +66,7 @@ final class Answers {
      */
     LogPosition bestElectable() {
         return byMember.entrySet().stream()
-                .filter(entry -> entry.getValue().members().voters().contains(entry.getKey()))
+                .filter(entry -> isElectable(entry.getKey(), LogPosition.ORIGIN))
                 .map(entry -> entry.getValue().last())
                 .reduce(committed(), LogPosition::max);
     }
@@ -85,9 +90,13 @@ final class Answers {
                 .findFirst();
     }
 
+    /** Whether a member's disk may have lost something. The asker's has not, if another has all that it held. */
     boolean isImpaired(int member) {
         Answer answer = of(member);
-        return answer != null && answer.isImpaired();
+        boolean isCovered = member == self
+                && held != null
+                && byMember.keySet().stream().anyMatch(other -> other != self && isElectable(other, held));
+        return answer != null && answer.isImpaired() && !isCovered;
     }
 
     /** Whether the empty and damaged disks are enough to have held a commit alone. */
@@ -99,6 +108,13 @@ final class Answers {
 
     boolean showNoEntries() {
         return all().allMatch(answer -> answer.last().term() == 0);
+    }
+
+    private boolean isElectable(int member, LogPosition atLeast) {
+        Answer answer = of(member);
+        return answer != null
+                && answer.members().voters().contains(member)
+                && !answer.last().isBehind(atLeast);
     }
 
     /** Every founder has a term before anything commits: see {@link FirstElection}. Damage may hide one. */

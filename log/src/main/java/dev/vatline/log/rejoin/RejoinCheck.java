@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restarted replica out of its group until it knows the most that it could have forgotten. An old disk looks
@@ -35,10 +36,15 @@ public final class RejoinCheck {
 
     /** @param own what this replica has, with a nonce that it has never used */
     public RejoinCheck(int self, Answer own, Peers peers) {
+        this(self, own, null, peers);
+    }
+
+    /** @param held the end of its log before it met damage, if it remembers that and had forgotten nothing until then */
+    public RejoinCheck(int self, Answer own, @Nullable LogPosition held, Peers peers) {
         this.self = self;
         this.own = own;
         this.peers = peers;
-        this.answers = new Answers(self, own);
+        this.answers = new Answers(self, own, held);
         this.mapVersion = own.mapVersion();
     }
 
@@ -78,7 +84,7 @@ public final class RejoinCheck {
     }
 
     public boolean isOpen() {
-        return awaited().isEmpty() && !answers.mayHaveLostCommits() && (mayFound || !answers.showNoEntries());
+        return awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !answers.showNoEntries());
     }
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
@@ -108,7 +114,7 @@ public final class RejoinCheck {
                     : "it has restarted, and cannot know that its disk is current";
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
-        if (!mayFound && !answers.mayHaveLostCommits()) {
+        if (!mayFound && !mayHaveLostCommits()) {
             return "it is empty, and the map's leader has not said that its group is new. If this lasts, the group may have"
                     + " moved away, or lost all its disks: restore one, or stop its nodes and run `vatline abandon`."
                     + risk + "it had made.";
@@ -131,6 +137,11 @@ public final class RejoinCheck {
         int term = answers.all().mapToInt(Answer::term).max().orElseThrow();
         int vote = term == found.term() && found.vote() >= 0 ? found.vote() : self;
         return new Pledge(term, vote, own.isImpaired());
+    }
+
+    /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */
+    private boolean mayHaveLostCommits() {
+        return !majorityMayFound && answers.mayHaveLostCommits();
     }
 
     /** Until a leader has committed, a learner may have been promoted in a log that it never saw. */

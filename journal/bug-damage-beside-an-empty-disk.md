@@ -1,0 +1,12 @@
+# Damage beside an empty disk asked for an override, though nothing could be lost
+
+The gate stays shut if the empty and damaged disks could have held a commit alone. In two cases something else shows that they did not.
+
+| How it showed | The evidence | What stays open |
+|---|---|---|
+| A replica finds old damage in its checkpoint just after another has lost its disk. The third is intact. | The process remembers its term, and where its log ended. If the third has as much, the damage has lost nothing. | The third is a few entries behind. Only the damaged replica's log has those, and it is not used without its checkpoint. |
+| A new kernel's founder joins, and its log is damaged before the other two have joined. | The keepers know that an added kernel has confirmed nothing. | The map, and a cluster's first kernels. An override loses nothing there. |
+
+**Cost.** None: both only open the gate sooner.
+
+**Tests.** `HiddenDamageTest` and `DamagedFounderTest`. Each also has its open case, expected to fail.

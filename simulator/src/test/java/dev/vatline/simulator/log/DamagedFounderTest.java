@@ -1,0 +1,47 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.platform.disk.Disk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The only founder that has joined finds its log damaged, and the others have restarted since they heard that it was new. */
+final class DamagedFounderTest {
+    private final Group group = new Group(1, 3, 3, LogTuning.TINY);
+
+    @Test
+    void theKeepersWordThatTheGroupIsNewOpensTheGate() {
+        damageTheFirstToJoin();
+        group.machines.forEach(machine -> machine.replica.setMajorityMayFound(true));
+
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    @Test
+    @ExpectedToFail("for the map and a cluster's first kernels, it looks like an old group that has lost every disk")
+    void withoutThatWordItNeedsNoOperatorEither() {
+        damageTheFirstToJoin();
+
+        group.awaitHealth();
+    }
+
+    private void damageTheFirstToJoin() {
+        group.blocked.addAll(List.of(List.of(1, 2), List.of(2, 1)));
+        group.machines.forEach(Machine::start);
+        group.run(1000);
+        group.machines.forEach(Machine::losePower);
+        Disk folder = group.machine(0).disk.storage().disk().folder("replica-7");
+        try (Disk.File file = folder.open("log-1-1")) {
+            file.truncate(3);
+        }
+        group.blocked.clear();
+        group.machines.forEach(Machine::start);
+        group.run(3000);
+        assertThat(group.machine(1).status().problem())
+                .contains("members [0, 1, 2] of [0, 1, 2] have empty or damaged");
+    }
+}
