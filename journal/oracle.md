@@ -88,6 +88,12 @@ And a promise that was never resolved is affected for everybody, since a history
 Renewal was both too wide and too narrow. Any renewal forgave all of a vat's references, and all resolvers' lost calls to that object for every vat. But it did not follow a reference inside a settled promise,
 which the manual calls the holder's own data. A past now carries the objects that its givers had renewed, and a vat remembers which lost calls it gave up by renewing. Nothing else is forgiven.
 
+A vat that was ever on a lost kernel is affected for good, so that alone would miss a survivor that answers `Abandoned`. A history therefore also says when all losses stood repaired. A call
+that a survivor then sends to a surviving object may be stranded, but not refused as if its object were lost.
+
+`sim --abandon` keeps programs and moves going through one or two losses, freezes routes both ways before each, adds a node after the repairs, and makes and ends vats under a few names.
+Its first 3,500 runs had nine failures of five kinds in the product and two in the harness.
+
 ## Two levels
 
 The programs are written once, against a narrow interface. On bare kernels they were ready when the kernel was, and

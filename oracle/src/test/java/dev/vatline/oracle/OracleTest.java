@@ -18,6 +18,7 @@ import dev.vatline.oracle.Result.Certainty;
 import dev.vatline.oracle.Violation.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OracleTest {
     private static final Step SEND = turn("ann", called("m", ACCOUNT, P));
@@ -169,6 +170,15 @@ class OracleTest {
                 .isEmpty();
         assertThat(broken(cut, SEND, RUN, failed(P, Certainty.NOT_RUN, "it was cut")))
                 .containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    /** Bob's one small send cannot have passed a cap. */
+    @Test
+    @ExpectedToFail("a history does not say which connections were cut, so a low cap excuses every missing send")
+    void aCutExcusesOnlyTheSendsOfTheVatThatWasCut() {
+        Step cut = turn("operator", new Event.MayBeCut("was cut"));
+
+        assertThat(broken(cut, turn("bob", sent("m1", ACCOUNT)))).containsExactly(Rule.EXACTLY_ONCE);
     }
 
     private static Step failed(Ref promise, Certainty certainty, String cause) {

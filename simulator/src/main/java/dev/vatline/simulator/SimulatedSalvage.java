@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Does what {@code vatline abandon} does, in a world. */
 public final class SimulatedSalvage implements Salvage.Tools {
+    private static final class Interrupted extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final World world;
     private final AdminClient admin;
     private final String region;
     private final SplittableRandom dice;
     private @Nullable Client client;
+    private boolean stopsEarly;
 
     /** @param region where the operator is */
     public SimulatedSalvage(World world, String region) {
@@ -37,6 +42,18 @@ public final class SimulatedSalvage implements Salvage.Tools {
 
     public Salvage start() {
         return new Salvage(admin, this, dice.nextLong());
+    }
+
+    /** Runs a command that dies once it has made its first survey's repairs. */
+    public void runFirstRepairs() {
+        stopsEarly = true;
+        try {
+            start().run(false);
+        } catch (Interrupted _) {
+            world.trace().note("the command that abandons has died");
+        } finally {
+            stopsEarly = false;
+        }
     }
 
     @Override
@@ -60,5 +77,8 @@ public final class SimulatedSalvage implements Salvage.Tools {
     @Override
     public void repaired(Survey.Findings findings) {
         world.trace().note("a survey has found " + findings);
+        if (stopsEarly) {
+            throw new Interrupted();
+        }
     }
 }

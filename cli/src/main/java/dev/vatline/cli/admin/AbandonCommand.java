@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
@@ -69,7 +70,7 @@ public final class AbandonCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (Operator operator = new Operator(cluster)) {
             ClusterMap map = operator.charter().map();
-            List<Integer> lost = choose(map);
+            List<Integer> lost = choose(operator, map);
             if (!lost.isEmpty() && !isSure) {
                 System.out.printf(
                         "This would give up %s for good, with all their vats and sessions: %s.%nAdd --yes to do it.%n",
@@ -93,7 +94,7 @@ public final class AbandonCommand implements Callable<Integer> {
         return 0;
     }
 
-    private List<Integer> choose(ClusterMap map) {
+    private List<Integer> choose(Operator operator, ClusterMap map) {
         Set<Integer> lost = new TreeSet<>(kernels);
         if (lost.stream()
                 .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
@@ -105,7 +106,7 @@ public final class AbandonCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(
                         "there is no region " + Labels.printable(region) + ": the cluster has " + map.regions());
             }
-            lost.addAll(map.kernelsLostWith(region));
+            lost.addAll(new Health(operator.status()).kernelsLostWith(region));
         }
         lost.removeIf(kernel -> map.kernel(kernel).isGone());
         if (lost.isEmpty() && map.heirs().isEmpty()) {

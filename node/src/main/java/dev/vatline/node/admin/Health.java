@@ -58,6 +58,26 @@ public final class Health {
         return leads.get(group);
     }
 
+    /**
+     * The kernels that cannot go on without a region. The map alone does not say whether a replica that is on its way has
+     * its vote yet, so a kernel with half of its holders there is lost if it has no leader.
+     */
+    public List<Integer> kernelsLostWith(String region) {
+        List<Integer> surely = map.kernelsLostWith(region);
+        return map.liveKernels().stream()
+                .filter(seat ->
+                        surely.contains(seat.kernel()) || (lead(seat.kernel()) == null && hasHalfIn(seat, region)))
+                .map(ClusterMap.Seat::kernel)
+                .toList();
+    }
+
+    private boolean hasHalfIn(ClusterMap.Seat seat, String region) {
+        long there = seat.holders().stream()
+                .filter(node -> map.node(node).region().equals(region))
+                .count();
+        return 2 * there >= seat.holders().size();
+    }
+
     /** Whether every kernel has a leader that is running it. */
     public boolean isServing() {
         return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));

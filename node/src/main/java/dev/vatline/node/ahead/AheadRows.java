@@ -20,8 +20,8 @@ public final class AheadRows {
     /** (term, number): an {@link Undo}. Those that exist are of one term, and cover its last batches with no gap. */
     private static final byte UNDO = 1;
 
-    /** A batch that may yet die, what it needs, and the {@linkplain UndoRows notes} to undo it. */
-    record Undo(long term, long number, List<BatchId> needs, byte[] notes) {}
+    /** A batch that may yet die, what it needs, its {@link Causes}, and the {@linkplain UndoRows notes} to undo it. */
+    record Undo(long term, long number, List<BatchId> needs, List<BatchId> causes, byte[] notes) {}
 
     private final Rows rows;
 
@@ -49,13 +49,20 @@ public final class AheadRows {
                     ByteBuffer key = ByteBuffer.wrap(row.key(), 2, 2 * Long.BYTES);
                     return Decoder.whole(
                             row.value(),
-                            in -> new Undo(key.getLong(), key.getLong(), in.list(BatchId::read), in.bytes()));
+                            in -> new Undo(
+                                    key.getLong(),
+                                    key.getLong(),
+                                    in.list(BatchId::read),
+                                    in.list(BatchId::read),
+                                    in.bytes()));
                 })
                 .toList();
     }
 
     void add(Undo undo) {
-        Encoder out = new Encoder(undo.notes.length + 64).list(undo.needs, BatchId::write);
+        Encoder out = new Encoder(undo.notes.length + 64)
+                .list(undo.needs, BatchId::write)
+                .list(undo.causes, BatchId::write);
         rows.insert(undoKey(undo.term, undo.number), out.bytes(undo.notes).finish());
     }
 

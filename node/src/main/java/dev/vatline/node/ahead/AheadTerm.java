@@ -173,9 +173,10 @@ final class AheadTerm {
         }
         boolean isFinal = arrivals.isFinal(link);
         try {
+            List<BatchId> causes = isFinal ? List.of() : Causes.decode(link.causes());
             host.deliver(link, isFinal, driver -> {
                 if (!isFinal) {
-                    need(EarlyArrivals.batchOf(link), driver);
+                    need(EarlyArrivals.batchOf(link), causes, driver);
                 }
             });
         } catch (MalformedException e) {
@@ -183,14 +184,14 @@ final class AheadTerm {
         }
     }
 
-    private void need(BatchId batch, KernelDriver driver) {
+    private void need(BatchId batch, List<BatchId> causes, KernelDriver driver) {
         if (!finality.canNeed()) {
             driver.sealNow();
         }
         if (finality.isCertain()) {
             promptMillis = loop.steadyMillis();
         }
-        finality.need(batch);
+        finality.need(batch, causes);
         keepTicking();
     }
 
@@ -215,7 +216,9 @@ final class AheadTerm {
             return;
         }
         List<BatchId> overdue = finality.isLate() ? finality.awaited() : List.of();
-        ask(Stream.concat(overdue.stream(), arrivals.awaited()).toList());
+        ask(Stream.of(overdue.stream(), arrivals.awaited(), finality.supersededCauses().stream())
+                .flatMap(batches -> batches)
+                .toList());
         if (overdue.isEmpty()) {
             promptMillis = loop.steadyMillis();
         }

@@ -46,6 +46,7 @@ final class LeaderFinality implements Leadership {
     private final long backlogBytes;
     private final UndoRows rows;
     private final AheadRows ownRows;
+    private final Causes causes;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final ArrayDeque<Long> undoNumbers = new ArrayDeque<>();
     private final Set<Integer> receivers = new LinkedHashSet<>();
@@ -72,6 +73,7 @@ final class LeaderFinality implements Leadership {
         backlogBytes = 16 * undoBytes;
         rows = new UndoRows(log.rows(), undoBytes);
         ownRows = new AheadRows(log.rows());
+        causes = new Causes(fates, term);
     }
 
     /** Whether a need can be added now. If not, the present batch must first be sealed. */
@@ -80,14 +82,25 @@ final class LeaderFinality implements Leadership {
     }
 
     /** Comes before the kernel is given an early packet. */
-    void need(BatchId batch) {
+    void need(BatchId batch, List<BatchId> itsCauses) {
         rows.record();
+        causes.add(batch, lastNumber + 1);
+        itsCauses.forEach(cause -> causes.add(cause, lastNumber + 1));
         if (open.needs.isEmpty()) {
             open.sinceMillis = loop.steadyMillis();
         }
         open.needs.removeIf(need ->
                 need.kernel() == batch.kernel() && need.term() == batch.term() && need.number() <= batch.number());
         open.needs.add(batch);
+    }
+
+    /** The undecided batches that the present one depends on. */
+    List<BatchId> causes() {
+        return causes.undecided(finalThrough);
+    }
+
+    List<BatchId> supersededCauses() {
+        return causes.superseded();
     }
 
     /** Whether nothing that the kernel has seen can turn out dead. */
@@ -290,7 +303,7 @@ final class LeaderFinality implements Leadership {
             batch.number = ++lastNumber;
             lastNeedyNumber = batch.needs.isEmpty() ? lastNeedyNumber : batch.number;
             if (!isCertain) {
-                ownRows.add(new Undo(term, batch.number, batch.needs, notes));
+                ownRows.add(new Undo(term, batch.number, batch.needs, causes(), notes));
                 undoNumbers.add(batch.number);
             }
             if (!batch.receivers.isEmpty()) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A new leader's first job. It learns the fates of the batches that earlier leaders left undecided, and undoes those that
@@ -14,7 +15,7 @@ import java.util.Map;
  *
  * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. A retired one had stopped running ahead,
  * and whatever needed a dead batch of its was undone before it left. An abandoned one's batches may already have had effects
- * elsewhere. Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
+ * elsewhere, unless one of their {@link Causes} is dead, so those are asked for instead. Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
  */
 final class Rollback {
     private final Leadership log;
@@ -45,10 +46,11 @@ final class Rollback {
             return true;
         }
         long oldTerm = undos.getFirst().term();
+        awaited().stream().filter(cause -> cause.kernel() == fates.kernel).forEach(own -> recall(own.term()));
         while (finals < undos.size() && isFinal(undos.get(finals))) {
             finals++;
         }
-        if (finals == undos.size() || undos.get(finals).needs().stream().anyMatch(fates::isDead)) {
+        if (finals == undos.size() || premisesOf(undos.get(finals)).anyMatch(fates::isDead)) {
             undoTheRest(oldTerm);
         }
         recall(oldTerm);
@@ -60,14 +62,14 @@ final class Rollback {
         return undos.isEmpty();
     }
 
-    /** The last undecided need on each kernel. */
+    /** The last undecided need on each term of each kernel. */
     List<BatchId> awaited() {
-        Map<Integer, BatchId> last = new LinkedHashMap<>();
+        Map<List<Long>, BatchId> last = new LinkedHashMap<>();
         undos.stream()
                 .skip(finals)
-                .flatMap(undo -> undo.needs().stream())
+                .flatMap(this::premisesOf)
                 .filter(need -> !countsAsFinal(need))
-                .forEach(need -> last.put(need.kernel(), need));
+                .forEach(need -> last.put(List.of((long) need.kernel(), need.term()), need));
         return List.copyOf(last.values());
     }
 
@@ -82,7 +84,14 @@ final class Rollback {
 
     private boolean isFinal(Undo undo) {
         return undo.number() <= fates.finalThrough(undo.term())
-                || undo.needs().stream().allMatch(this::countsAsFinal);
+                || premisesOf(undo).allMatch(this::countsAsFinal);
+    }
+
+    /** What decides a batch: its needs, and also its causes if nobody is left to speak for a need. */
+    private Stream<BatchId> premisesOf(Undo undo) {
+        boolean hasLostNeed =
+                undo.needs().stream().anyMatch(need -> fates.isGone(need.kernel()) && !fates.isFinal(need));
+        return hasLostNeed ? Stream.concat(undo.causes().stream(), undo.needs().stream()) : undo.needs().stream();
     }
 
     private boolean countsAsFinal(BatchId need) {

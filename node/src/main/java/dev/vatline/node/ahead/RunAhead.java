@@ -74,7 +74,7 @@ public final class RunAhead {
         if (batch == LinkPacket.FINAL) {
             return peers.releases().delegate(leading.finality, fates.kernel, leading.term, stamp, packet);
         }
-        peers.send(fates.kernel, leading.term, batch, stamp, packet);
+        peers.send(fates.kernel, leading.term, batch, Causes.encode(leading.finality.causes()), stamp, packet);
         return true;
     }
 

@@ -163,6 +163,7 @@ final class Amender {
             }
             if (Planner.canChange(seat, roll)
                     && !roll.hasLostHistory(kernel)
+                    && !roll.isStuck(seat)
                     && partner.filter(
                                     other -> !Planner.canChange(draft.kernels().get(other), roll))
                             .isEmpty()) {
@@ -179,7 +180,8 @@ final class Amender {
                 .forEach(kernel -> lost.add(draft.kernels().get(kernel)));
         List<Seat> survivors = draft.liveKernels();
         List<Integer> silent = survivors.stream()
-                .filter(seat -> !Planner.canChange(seat, roll) || roll.hasLostHistory(seat.kernel()))
+                .filter(seat ->
+                        !Planner.canChange(seat, roll) || roll.hasLostHistory(seat.kernel()) || roll.isStuck(seat))
                 .map(Seat::kernel)
                 .toList();
         if (survivors.isEmpty()) {

@@ -22,6 +22,7 @@ final class CheckIns {
     private final long deadAfterMillis;
     private final Map<Integer, Long> heardMillis = new HashMap<>();
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
+    private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
     private Set<String> presentRegions = Set.of();
     private long regionReturnedMillis;
@@ -41,6 +42,9 @@ final class CheckIns {
 
     /** Notes what a kernel's leader has said of it. */
     void led(Progress report, long atMillis) {
+        if (report.kind() != Progress.Kind.ECHOED) {
+            ledMillis.put(report.kernel(), atMillis);
+        }
         if (report.kind() == Progress.Kind.LOST) {
             refusedMillis.put(report.kernel(), atMillis);
         } else if (report.kind() != Progress.Kind.ECHOED) {
@@ -52,6 +56,13 @@ final class CheckIns {
     boolean hasLostHistory(int kernel) {
         Long refused = refusedMillis.get(kernel);
         return refused != null && nowMillis - refused <= silentAfterMillis;
+    }
+
+    /** Whether half of a kernel's holders are silent and none leads it, as when a loss catches a replica on its way. */
+    boolean isStuck(ClusterMap.Seat seat) {
+        long present = seat.holders().stream().filter(this::isPresent).count();
+        return 2 * present <= seat.holders().size()
+                && nowMillis - ledMillis.getOrDefault(seat.kernel(), startedMillis) > silentAfterMillis;
     }
 
     void advance(ClusterMap map, long toMillis) {

@@ -105,6 +105,7 @@ public final class Copies {
                     true,
                     sent.stamp(),
                     sent.earlyBatch(),
+                    sent.causes(),
                     sent.packet());
             funnels.send(node, Lane.COPIES, copy, false);
         }

@@ -130,7 +130,15 @@ final class Escrow {
     private Relayed relayed(Sent sent) {
         LinkPacket link = sent.link;
         LinkPacket copy = new LinkPacket(
-                link.group(), link.from(), link.term(), 0, false, link.stamp(), link.earlyBatch(), link.packet());
+                link.group(),
+                link.from(),
+                link.term(),
+                0,
+                false,
+                link.stamp(),
+                link.earlyBatch(),
+                link.causes(),
+                link.packet());
         return new Relayed(self.id(), sent.node, false, Lane.LINKS, copy.encode());
     }
 

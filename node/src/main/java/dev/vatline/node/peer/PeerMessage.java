@@ -81,14 +81,36 @@ public sealed interface PeerMessage {
      * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
      * @param stamp the backup for which the sender has just cut, or zero
      * @param earlyBatch the number of the batch that made it, if that was not yet final
+     * @param causes what such a batch depends on, encoded
      */
     record LinkPacket(
-            int group, int from, long term, long serial, boolean isCopy, long stamp, long earlyBatch, byte[] packet)
+            int group,
+            int from,
+            long term,
+            long serial,
+            boolean isCopy,
+            long stamp,
+            long earlyBatch,
+            byte[] causes,
+            byte[] packet)
             implements ForGroup {
         public static final long FINAL = 0;
+        static final byte[] NO_CAUSES = {};
 
         public LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet) {
-            this(group, from, term, serial, isCopy, stamp, FINAL, packet);
+            this(group, from, term, serial, isCopy, stamp, FINAL, NO_CAUSES, packet);
+        }
+
+        private static LinkPacket read(Decoder in) {
+            int group = in.count();
+            int from = in.count();
+            long term = in.number();
+            long serial = in.number();
+            boolean isCopy = in.flag();
+            long stamp = in.number();
+            long earlyBatch = in.amount();
+            byte[] causes = earlyBatch == FINAL ? NO_CAUSES : in.bytes();
+            return new LinkPacket(group, from, term, serial, isCopy, stamp, earlyBatch, causes, in.bytes());
         }
     }
 
@@ -227,7 +249,11 @@ public sealed interface PeerMessage {
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
-                out.number(link.earlyBatch).bytes(link.packet);
+                out.number(link.earlyBatch);
+                if (link.earlyBatch != LinkPacket.FINAL) {
+                    out.bytes(link.causes);
+                }
+                out.bytes(link.packet);
             }
             case Notice notice -> {
                 out.tag(Tags.NOTICE).number(notice.group).number(notice.from).number(notice.term);
@@ -325,16 +351,7 @@ public sealed interface PeerMessage {
             case 30 -> new Echo(in.flag());
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
             case 3 -> new Here(in.number());
-            case Tags.LINK_PACKET ->
-                new LinkPacket(
-                        in.count(),
-                        in.count(),
-                        in.number(),
-                        in.number(),
-                        in.flag(),
-                        in.number(),
-                        in.amount(),
-                        in.bytes());
+            case Tags.LINK_PACKET -> LinkPacket.read(in);
             case Tags.NOTICE ->
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
             case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());

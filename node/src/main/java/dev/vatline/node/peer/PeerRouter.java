@@ -83,7 +83,11 @@ public final class PeerRouter implements Channels.Events {
     }
 
     /** Sends a kernel's packet toward the leader of the kernel that it is for. */
-    public void send(int from, long term, long earlyBatch, long stamp, Output.ForKernel output) {
+    public void send(int from, long term, long stamp, Output.ForKernel output) {
+        send(from, term, LinkPacket.FINAL, LinkPacket.NO_CAUSES, stamp, output);
+    }
+
+    public void send(int from, long term, long earlyBatch, byte[] causes, long stamp, Output.ForKernel output) {
         int to = output.peer();
         if (to < 0 || to >= self.map().kernels().size()) {
             // A kernel can hear of a new one before its node does. The link sends again.
@@ -91,7 +95,7 @@ public final class PeerRouter implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, output.packet());
+        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, causes, output.packet());
         if (routes.send(to, packet, output.awaited())) {
             copies.offer(leader, packet);
         }

@@ -437,7 +437,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void send(Output.ForKernel packet) {
-        peers.send(group, term, PeerMessage.LinkPacket.FINAL, capture.stamp(), packet);
+        peers.send(group, term, capture.stamp(), packet);
     }
 
     @Override

@@ -57,6 +57,9 @@ final class LostRegions {
     void play() {
         for (String region : lost) {
             abandon(region);
+            if (goesOn && dice.nextInt(3) == 0) {
+                stopHalfWay();
+            }
             for (int attempt = dice.nextInt(3); attempt > 0; attempt--) {
                 world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
                 salvage();
@@ -135,6 +138,15 @@ final class LostRegions {
                         visitor.await(visitor.lookup(vat, Performer.class)).knock());
             }
         }
+    }
+
+    private void stopHalfWay() {
+        try {
+            tools.runFirstRepairs();
+        } catch (BackupException failed) {
+            world.trace().note(String.valueOf(failed.getMessage()));
+        }
+        world.run(Duration.ofMillis(dice.nextInt(5000)));
     }
 
     private void finishRepairs() {

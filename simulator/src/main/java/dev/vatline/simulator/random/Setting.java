@@ -129,11 +129,12 @@ public record Setting(
     public static Setting abandoning(long seed) {
         Setting usual = of(seed, OptionalInt.of(6));
         SplittableRandom dice = new SplittableRandom(seed * 61);
+        boolean isReplicated = seed % 25 == 0;
         return new Setting(
                 seed,
                 3,
-                dice.nextInt(1, 3),
-                1,
+                isReplicated ? 3 : dice.nextInt(1, 3),
+                isReplicated ? 3 : 1,
                 dice.nextInt(4, 8),
                 usual.clients,
                 usual.faults,

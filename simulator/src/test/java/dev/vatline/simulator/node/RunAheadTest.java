@@ -196,6 +196,27 @@ class RunAheadTest {
     }
 
     @Test
+    void whatAnAbandonedKernelPassedOnIsUndoneIfItsCauseIsDead() {
+        warm();
+        SimulatedNode first = world.leaderOf(3);
+        List<SimulatedNode> doomed = List.of(world.leaderOf(4), holdersOf(4).getLast());
+        loseNextBatchOf(3);
+        var _ = west.getFirst().visit(west.subList(1, 3));
+        world.run(Duration.ofMillis(100));
+        doomed.forEach(SimulatedNode::destroy);
+        first.crash();
+        first.restart();
+        world.run(Duration.ofSeconds(12));
+
+        AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
+        assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
+
+        assertThat(client.await(west.get(2).visits()))
+                .as("only the warming visit")
+                .isEqualTo(1);
+    }
+
+    @Test
     void anEarlyPacketFromAKernelThatHasCutForABackupMakesItsReceiverCut() {
         warm();
         AdminClient operator = world.operator("east");
