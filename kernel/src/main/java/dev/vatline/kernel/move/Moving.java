@@ -116,7 +116,7 @@ public final class Moving {
             if (leaving.wantsPage(move) && pagesOut.take(leaving.nowMillis, pressure)) {
                 leaving.turnPage(move);
             }
-            hasCut |= leaving.cut(move, _ -> "");
+            hasCut |= leaving.cut(move, turns::versionOf);
         }
         if (hasCut) {
             sendChanges();

@@ -23,6 +23,11 @@ public interface Delivery {
     /** Which program the vat runs, as {@link Act.MakeVat} named it. */
     String program();
 
+    /** The {@linkplain Programs#versionOf version} that the vat had in the kernel that it has just come from, or empty. */
+    default String earlierVersion() {
+        return "";
+    }
+
     /** The kernel that made the vat, or this one if that has been abandoned. Its host takes all of the vat's requests, so they stay in order when the vat moves. */
     int birthKernel();
 

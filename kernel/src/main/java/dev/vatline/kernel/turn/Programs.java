@@ -29,6 +29,20 @@ public interface Programs {
         return null;
     }
 
+    /**
+     * Which version of its program runs a vat's turns here, or empty if there is only one.
+     *
+     * @param vat has no object and no message
+     */
+    default String versionOf(Delivery vat) {
+        return "";
+    }
+
+    /** Whether this kernel has yet to switch to a vat's {@linkplain Delivery#earlierVersion earlier version}. */
+    default boolean isBehind(Delivery vat) {
+        return false;
+    }
+
     /** The message that has a host add to the audit log, or null if these programs have none. */
     default @Nullable Value requestToAudit(Delivery host, List<String> entry) {
         return null;
@@ -65,6 +79,16 @@ public interface Programs {
             @Override
             public boolean isReady(Delivery vat) {
                 return Programs.this.isReady(vat);
+            }
+
+            @Override
+            public String versionOf(Delivery vat) {
+                return Programs.this.versionOf(vat);
+            }
+
+            @Override
+            public boolean isBehind(Delivery vat) {
+                return Programs.this.isBehind(vat);
             }
 
             @Override

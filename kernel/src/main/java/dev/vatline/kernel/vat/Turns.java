@@ -73,7 +73,14 @@ public final class Turns {
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
     public boolean isReady(Vat vat) {
+        if (!protocol.homes.versionOf(vat.id).isEmpty() && !programs.isBehind(outsideTurn(vat))) {
+            protocol.homes.forgetVersion(vat.id);
+        }
         return vat.program.isEmpty() || programs.isReady(outsideTurn(vat));
+    }
+
+    public String versionOf(Vat vat) {
+        return vat.program.isEmpty() ? "" : programs.versionOf(outsideTurn(vat));
     }
 
     @Nullable
@@ -312,6 +319,11 @@ public final class Turns {
         @Override
         public String program() {
             return vat.program;
+        }
+
+        @Override
+        public String earlierVersion() {
+            return protocol.homes.versionOf(vat.id);
         }
 
         @Override

@@ -42,6 +42,17 @@ record Builder(
     }
 
     Remote build(Order order) {
+        Promise<Void> earlier = fetching.get(order.program());
+        return earlier == null ? fetchAndBuild(order) : waits.after(earlier).fetchedForAnother(order, earlier);
+    }
+
+    /** That fetch began before this order came, so the program may have been deployed since it failed. */
+    Remote fetchedForAnother(Order order, Promise<Void> program) {
+        endFetch(order.program());
+        return fetchAndBuild(order);
+    }
+
+    private Remote fetchAndBuild(Order order) {
         String program = order.program();
         Promise<Void> fetch = fetch(program);
         if (fetch != null) {
@@ -62,8 +73,8 @@ record Builder(
     }
 
     Remote fetched(Order order, Promise<Void> program) {
-        fetching.remove(order.program());
-        return program.succeeded() ? build(order) : program;
+        endFetch(order.program());
+        return program.succeeded() ? fetchAndBuild(order) : program;
     }
 
     /** If the shard that asked is lost, nothing else would hold the root until the vat has been given its name again. */
@@ -78,7 +89,7 @@ record Builder(
         if (construction.succeeded()) {
             return root;
         }
-        demolish(root);
+        var _ = demolish(root);
         return construction;
     }
 
@@ -88,14 +99,13 @@ record Builder(
     }
 
     Promise<Void> prepared(String program, Promise<Void> fetch) {
-        fetching.remove(program);
+        endFetch(program);
         return fetch;
     }
 
     Promise<Void> dispatch(Remote root, int kernel) {
         if (Names.isPromise(hosts.nameOf(root))) {
-            // The shard's reference was broken, and has come as a failure.
-            return Promise.failed(Promise.of(root).failure().orElseThrow());
+            return broken(root);
         }
         TurnScope scope = hosts.scope();
         var move = new Act.MoveVat(hosts.nameOf(root), kernel, scope.delivery().fresh(Names.Kind.PROMISE));
@@ -103,9 +113,27 @@ record Builder(
         return References.promise(scope.handle(move.promise()), Scalar.VOID);
     }
 
-    void demolish(Remote root) {
+    Promise<Void> demolish(Remote root) {
+        if (Names.isPromise(hosts.nameOf(root))) {
+            return broken(root);
+        }
         hosts.scope().add(new Act.EndVat(hosts.nameOf(root)), 0);
+        return Promise.done();
     }
+
+    /** The shard's reference was broken, and has come as a failure. */
+    private static Promise<Void> broken(Remote root) {
+        return Promise.failed(Promise.of(root).failure().orElseThrow());
+    }
+
+    /** Leaves one that has been started since. */
+    private void endFetch(String program) {
+        Promise<Void> fetch = fetching.get(program);
+        if (fetch != null && fetch.isSettled()) {
+            fetching.remove(program);
+        }
+    }
+
     /** What to wait for until this kernel has a program, or null if it has it. */
     private @Nullable Promise<Void> fetch(String program) {
         if (!program.isEmpty() && !installed.containsKey(program) && !fetching.containsKey(program)) {

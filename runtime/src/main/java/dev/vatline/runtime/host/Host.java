@@ -27,6 +27,9 @@ public interface Host extends FrontDesk {
     /** At the name's shard: its vat's kernel, or a negative number. */
     Promise<Integer> locate(String name);
 
+    /** At the name's shard: whether its vat waits to be built beside {@code origin}'s, directly or through others. */
+    Promise<Boolean> leadsTo(String origin, String name, int hops);
+
     /** At the name's shard. */
     Promise<Void> unregister(String name, Reach reach);
 

@@ -58,7 +58,14 @@ interface HostSteps {
 
     Promise<Void> prepared(String program, Promise<Void> fetch);
 
+    Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing);
+
+    /** Only formats 1 and 2 saved this. */
     Remote buildIn(Promise<Integer> kernel, Order order);
+
+    Promise<Void> unregistered(String name, Promise<Void> demolished);
+
+    Remote fetchedForAnother(Order order, Promise<Void> program);
 
     Remote registered(String name, Promise<Remote> built);
 

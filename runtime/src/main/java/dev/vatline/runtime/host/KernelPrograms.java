@@ -91,6 +91,24 @@ public final class KernelPrograms implements Programs {
     }
 
     @Override
+    public String versionOf(Delivery vat) {
+        try {
+            return isBehind(vat) ? vat.earlierVersion() : installation(vat).current();
+        } catch (ProgramRefused _) {
+            return "";
+        }
+    }
+
+    @Override
+    public boolean isBehind(Delivery vat) {
+        try {
+            return isBehind(installation(vat), vat);
+        } catch (ProgramRefused _) {
+            return false;
+        }
+    }
+
+    @Override
     public Value requestToMove(Delivery vat, int kernel) {
         return Values.message("rebalance", List.of(vat.vatName(), kernel), new TurnScope(vat));
     }
@@ -128,6 +146,10 @@ public final class KernelPrograms implements Programs {
     private Turn runDeployed(Delivery delivery) {
         Installed program = installed(delivery);
         Installation installation = program.installation();
+        if (isBehind(installation, delivery)) {
+            return runner(delivery, installation, load(delivery.earlierVersion(), delivery))
+                    .run(directories);
+        }
         TurnRunner first = runner(delivery, installation, program.current());
         Turn turn = first.run(directories);
         if (first.progress() == TurnRunner.Progress.STARTED
@@ -140,6 +162,13 @@ public final class KernelPrograms implements Programs {
                 runner(delivery, installation, load(installation.staged().get(), delivery));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
+    }
+
+    /** Whether a vat has come from a kernel that has switched, as this one is about to. */
+    private static boolean isBehind(Installation installation, Delivery vat) {
+        return installation.staged().isPresent()
+                && installation.staged().get().equals(vat.earlierVersion())
+                && !installation.current().equals(vat.earlierVersion());
     }
 
     private static TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {

@@ -48,6 +48,12 @@ final class Refusals {
         }
     }
 
+    static final class MoveFailed extends Refusal {
+        MoveFailed(String why) {
+            super("the vat was not moved, because " + why);
+        }
+    }
+
     static final class KeyLost extends Refusal {
         KeyLost(String message) {
             super(message);

@@ -5,6 +5,8 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Act;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,6 +28,8 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         }
     }
 
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     /** It takes its place among the requests about the name by looking that up. */
     Promise<Directory.Entry> request(Move move, Reach reach) {
         Promise<Remote> root = Promise.of(shard.find(move.name(), reach));
@@ -33,8 +37,11 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
     }
 
     Promise<Directory.Entry> start(Move move, Promise<Remote> root) {
-        Promise<Directory.Entry> earlier = shard.moves().get(move.name());
-        if (earlier != null) {
+        Remote earlier = shard.changeOf(move.name());
+        if (earlier != null && move.authority() == Move.Authority.BALANCING) {
+            // It will be asked for again. If these waited, an end would wait for each of them to fail in turn.
+            throw new Refusals.MoveFailed("it is being moved or ended");
+        } else if (earlier != null) {
             return waits.after(earlier).startMove(move, root);
         }
         Shard.Listing vat = shard.vats().get(move.name());
@@ -55,12 +62,17 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
             check(move, vat, source, target);
         }
         Promise<Void> prepared = hosts.at(target).prepareFor(vat.program());
-        Promise<Directory.Entry> result = waits.after(prepared).sendVat(move.name(), target, prepared);
+        Promise<Directory.Entry> result =
+                waits.after(List.of(prepared), PATIENCE).sendVat(move.name(), target, prepared);
         shard.moves().put(move.name(), result);
         return result;
     }
 
     Promise<Directory.Entry> send(String name, int target, Promise<Void> prepared) {
+        if (!prepared.isSettled()) {
+            String why = "kernel " + target + " does not answer, or cannot get the vat's program";
+            return finish(name, target, Promise.failed(new Refusals.MoveFailed(why)));
+        }
         if (!prepared.succeeded() || !shard.vats().containsKey(name)) {
             return finish(name, target, prepared);
         }

@@ -6,7 +6,6 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.values.directory.Order;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -20,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queues for each name that has a queue, the result of its last request
  * @param moves for each name whose vat is moving, the result of that
+ * @param ends for each name whose vat is being ended, the result of that
+ * @param neighbours for each name whose vat waits to be built beside another, that one's name
  */
 record Shard(
         Table<String, Listing> vats,
         Table<String, Remote> queues,
         Table<String, Promise<Directory.Entry>> moves,
+        Table<String, Promise<Void>> ends,
+        Table<String, String> neighbours,
         Hosts hosts,
         Waits waits) {
     /**
@@ -49,9 +52,6 @@ record Shard(
             return isFree ? new Listing(root, program, className, Optional.of(Relocation.Tie.COMPANION), kernel) : this;
         }
     }
-
-    /** Two vats that are each placed beside the other would otherwise wait for ever. */
-    private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
 
     private static final int NOWHERE = -1;
 
@@ -96,6 +96,7 @@ record Shard(
     }
 
     Remote registered(String name, Promise<Remote> built) {
+        neighbours.remove(name);
         if (!built.succeeded()) {
             vats.remove(name);
             return built;
@@ -106,13 +107,9 @@ record Shard(
 
     Promise<Void> unregister(String name, Reach reach) {
         Remote ahead = ahead(name);
-        Remote awaited = ahead == null ? moves.get(name) : ahead;
-        if (awaited == null && hosts.topology().isRepairing()) {
-            return queue(name, unregisterBuilt(name, reach));
-        }
-        return awaited == null
-                ? unregisterBuilt(name, reach)
-                : enqueue(name, awaited, steps -> steps.unregisterBuilt(name, reach));
+        return ahead == null
+                ? queue(name, unregisterBuilt(name, reach))
+                : enqueue(name, ahead, steps -> steps.unregisterBuilt(name, reach));
     }
 
     Promise<Void> unregisterBuilt(String name, Reach reach) {
@@ -125,13 +122,33 @@ record Shard(
         if (!isBuilt(root)) {
             return waits.after(root).unregisterBuilt(name, reach);
         }
-        Promise<Directory.Entry> move = moves.get(name);
-        if (move != null) {
-            return waits.after(move).unregisterBuilt(name, reach);
+        Remote change = changeOf(name);
+        if (change != null) {
+            return waits.after(change).unregisterBuilt(name, reach);
         }
-        int kernel = hosts.kernelOf(listing(name, reach));
-        vats.remove(name);
-        return hosts.at(kernel).demolish(root);
+        Promise<Void> demolished =
+                hosts.at(hosts.kernelOf(listing(name, reach))).demolish(root);
+        Promise<Void> result = waits.after(demolished).unregistered(name, demolished);
+        ends.put(name, result);
+        return result;
+    }
+
+    /** A vat that has not ended keeps its name, or nobody could end it later. */
+    Promise<Void> unregistered(String name, Promise<Void> demolished) {
+        ends.remove(name);
+        if (demolished.succeeded()) {
+            vats.remove(name);
+        }
+        return demolished;
+    }
+
+    /** The result of the move or the end that a name's vat is in the middle of, if any. It has not settled. */
+    @Nullable
+    Remote changeOf(String name) {
+        return Stream.<@Nullable Promise<?>>of(moves.get(name), ends.get(name))
+                .filter(result -> result != null && !result.isSettled())
+                .findFirst()
+                .orElse(null);
     }
 
     /** The name's entry, or none. */
@@ -153,9 +170,7 @@ record Shard(
 
     Promise<Integer> locate(String name) {
         Promise<List<Directory.Entry>> entry = describe(name);
-        return entry.isSettled()
-                ? located(entry)
-                : waits.after(List.of(entry), NEIGHBOUR_TIMEOUT).located(entry);
+        return entry.isSettled() ? located(entry) : waits.after(entry).located(entry);
     }
 
     /** A vat is about to be made beside this one, which from now on stays where it is, or where it is going. */
@@ -164,10 +179,10 @@ record Shard(
             return Promise.of(NOWHERE);
         }
         String name = entry.get().getFirst().name();
-        Promise<Directory.Entry> move = moves.get(name);
+        Remote change = changeOf(name);
         Listing vat = vats.get(name);
-        if (move != null) {
-            return waits.after(move).located(entry);
+        if (change != null) {
+            return waits.after(change).located(entry);
         } else if (vat == null || !isBuilt(vat.root())) {
             return Promise.of(entry.get().getFirst().kernel());
         }
@@ -179,10 +194,11 @@ record Shard(
     Remote buildBeside(Order order, Optional<Promise<Integer>> asked) {
         String neighbour = order.beside().orElseThrow();
         Promise<Integer> kernel = asked.orElseGet(() -> hosts.shardOf(neighbour).locate(neighbour));
-        return waits.after(kernel).buildIn(kernel, order);
+        return new Neighbours(this).await(kernel, order);
     }
 
     Remote buildIn(Promise<Integer> kernel, Order order) {
+        neighbours.remove(order.name());
         if (kernel.get() == NOWHERE) {
             throw new Refusals.NoSuchVat(order.beside().orElseThrow());
         }

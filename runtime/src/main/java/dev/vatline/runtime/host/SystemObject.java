@@ -46,6 +46,8 @@ public final class SystemObject extends Reception {
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
     private final Table<String, Remote> queues = table();
     private final Table<String, Promise<Directory.Entry>> moves = table();
+    private final Table<String, Promise<Void>> ends = table();
+    private final Table<String, String> neighbours = table();
     private final Table<Long, UnusedTicket> tickets = table();
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
@@ -225,6 +227,11 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Void> unregistered(String name, Promise<Void> demolished) {
+        return shard().unregistered(name, demolished);
+    }
+
+    @Override
     public Promise<List<Directory.Entry>> describeNow(String name) {
         return shard().describeNow(name);
     }
@@ -307,6 +314,16 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing) {
+        return new Neighbours(shard()).look(kernel, order, isInRing);
+    }
+
+    @Override
+    public Promise<Boolean> leadsTo(String origin, String name, int hops) {
+        return new Neighbours(shard()).leadsTo(origin, name, hops);
+    }
+
+    @Override
     public Remote buildIn(Promise<Integer> kernel, Order order) {
         return shard().buildIn(kernel, order);
     }
@@ -337,14 +354,18 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Remote fetchedForAnother(Order order, Promise<Void> program) {
+        return builder().fetchedForAnother(order, program);
+    }
+
+    @Override
     public Remote constructed(Remote root, Promise<Remote> construction) {
         return builder().constructed(root, construction);
     }
 
     @Override
     public Promise<Void> demolish(Remote root) {
-        builder().demolish(root);
-        return Promise.done();
+        return builder().demolish(root);
     }
 
     @Override
@@ -500,7 +521,7 @@ public final class SystemObject extends Reception {
 
     private Shard shard() {
         requireHost();
-        return new Shard(vats, queues, moves, hosts, this::waitFor);
+        return new Shard(vats, queues, moves, ends, neighbours, hosts, this::waitFor);
     }
 
     private Relocation relocation() {

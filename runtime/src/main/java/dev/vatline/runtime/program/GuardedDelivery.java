@@ -137,6 +137,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public String earlierVersion() {
+        return kernel.earlierVersion();
+    }
+
+    @Override
     public long timeMillis() {
         return kernel.timeMillis();
     }

@@ -114,10 +114,10 @@ class ClocksAcrossMovesTest {
         assertThat(payer.await(payer.once("invoice", sleeper::time))).isEqualTo(first);
     }
 
-    /** Kernels 0 to 2 are then a day ahead, and run at half speed. Kernel 3 is new, and has the true time. */
+    /** Kernels 0 to 2 are then two days ahead, and run at half speed. Kernel 3 is new, and has the true time. */
     private void clocksJumpAndReturnAndANodeIsAdded() {
         world = World.plan().regions("east").start();
-        world.nodes().forEach(node -> node.setClockError(Duration.ofDays(1)));
+        world.nodes().forEach(node -> node.setClockError(Duration.ofDays(2)));
         world.run(Duration.ofMinutes(1));
         try (Client first = world.client("east")) {
             first.await(first.create("old", Sleeper.class, SLEEPER));
