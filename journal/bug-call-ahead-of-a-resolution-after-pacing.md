@@ -7,4 +7,4 @@ mail was read, and a paced call is not read from the inbox. The next mail had co
 
 **Fix.** If a paced call brings references and leaves notices, those go ahead of the next mail. It costs nothing that is stored.
 
-**Test.** `RandomRunsTest` in `kernel`, with that seed. There is no directed test.
+**Test.** `PacedResolutionTest`.
