@@ -12,4 +12,4 @@
 **Cost.** A `restored` line from an earlier release keeps its cluster running, but cannot restore another. A node of a restored cluster that loses its disk must start empty, and not be restored again. A new kernel of a restored cluster
 gives up as much as a quarter of its names. A token that was revoked after the backup is kept out only by `--new-token`, since nothing that a restore reads knows of that.
 
-**Tests.** `RestoreRulesTest`, `RestoreTest`, `StoreTest`, `BackupFolderTest`, `BackupIT`. The last now expects `--check` to print another attempt than `backup` did.
+**Tests.** `RestoreRulesTest`, `RestoreTest`, `RestoredClusterTest`, `StoreTest`, `BackupFolderTest`, `BackupIT`. The last now expects `--check` to print another attempt than `backup` did.

@@ -288,19 +288,17 @@ public final class LogWriter implements Persistence {
                     Segment segment = target.get();
                     segment.append(write, frame);
                     if (needsReceipt) {
-                        writeReceipt(segment, isSeal);
+                        writeReceipt(segment);
                     }
                     return segment;
                 },
                 segment -> written(segment, write, isSeal));
     }
 
-    private void writeReceipt(Segment segment, boolean sync) {
+    private void writeReceipt(Segment segment) {
         byte[] receipt = Receipt.of(segment).encode();
         receiptFile.write(0, receipt, receipt.length);
-        if (sync) {
-            receiptFile.sync();
-        }
+        receiptFile.sync();
     }
 
     /** The segment for the next write. A new one is made as part of the blocking work. */

@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated folder as a program uses it, with its disk's faults. */
 final class Mount implements Disk {
+    private static final int FRAME_HEAD_BYTES = 64;
+
     private static final String ROWS = "rows";
 
     /** The checkpoints in simulated folders. */
@@ -159,8 +162,8 @@ final class Mount implements Disk {
                 throw SimulatedDisk.full();
             }
             file().write(start, bytes, length);
-            // The zeros that a log writes ahead are part of a longer array.
-            if (isLog && bytes.length == length) {
+            // A log also writes zeros ahead of its frames.
+            if (isLog && IntStream.range(0, Math.min(length, FRAME_HEAD_BYTES)).anyMatch(at -> bytes[at] != 0)) {
                 disk.wroteLog(file(), start, length);
             }
         }
