@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
@@ -105,12 +106,17 @@ public interface Host extends FrontDesk {
 
     Promise<List<String>> unlistLost(String from);
 
-    /** At the heir of the name's shard, as are the next two. */
+    /** At the heir of the name's shard, as are the next three. */
     Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel);
 
     Promise<List<String>> inheritSession(String holder, String name, int kernel);
 
     Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar);
+
+    Promise<List<String>> inheritHistory(String program, Schema history);
+
+    /** At a kernel that runs the program, which keeps it in case the program's shard is lost. */
+    Promise<Void> keepHistory(String program, Schema history);
 
     /** At a kernel that runs the program. */
     Promise<Void> install(

@@ -13,8 +13,10 @@ import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -208,6 +210,16 @@ record Registry(
                 : List.of("a change to the program " + name + " was under way: repeat it");
     }
 
+    /** Follows {@link #inherit}, with all that the lost versions could have saved. */
+    void inheritHistory(String name, Schema history) {
+        Schema known = schemas.get(name);
+        if (known != null) {
+            NavigableMap<String, Schema.Part> parts = new TreeMap<>(known.parts());
+            parts.putAll(history.parts());
+            schemas.put(name, new Schema(parts, history.isExact(), history.hasHistory()));
+        }
+    }
+
     List<ProgramInfo> list() {
         return programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
                 .map(row -> info(row.key()).get())
@@ -238,14 +250,14 @@ record Registry(
             return host.install(name, current, staged, at.reach(), List.of(), doubtful(name, at));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
-        Promise<Void> first =
-                host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at));
-        if (staged.isEmpty()) {
-            return first;
+        List<Promise<Void>> sent = new ArrayList<>();
+        sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
+        staged.ifPresent(
+                digest -> sent.add(host.install(name, current, staged, at.reach(), jar(digest), doubtful(name, at))));
+        if (at.digests().size() > 1) {
+            sent.add(host.keepHistory(name, Objects.requireNonNull(schemas.get(name))));
         }
-        List<Promise<Void>> both =
-                List.of(first, host.install(name, current, staged, at.reach(), jar(staged.get()), doubtful(name, at)));
-        return waits.after(both, null).allKept(both);
+        return sent.size() == 1 ? sent.getFirst() : waits.after(sent, null).allKept(sent);
     }
 
     private List<byte[]> jar(String digest) {

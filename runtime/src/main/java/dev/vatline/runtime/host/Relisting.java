@@ -5,6 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery.Resident;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.values.References;
 import dev.vatline.wire.Act;
@@ -24,6 +25,7 @@ record Relisting(
         Table<String, Shard.Listing> vats,
         Table<String, Installation> installed,
         Table<String, byte[]> jars,
+        Table<String, Schema> histories,
         Hosts hosts,
         Waits waits) {
     /** How often a step that waits for the last repair looks again. */
@@ -89,7 +91,9 @@ record Relisting(
     Promise<List<String>> program(String name, int heir) {
         Installation installation = Objects.requireNonNull(installed.get(name));
         byte[] jar = Objects.requireNonNull(jars.get(installation.current()));
-        return hosts.at(heir).inheritProgram(name, hosts.ownKernel(), installation, jar);
+        Promise<List<String>> program = hosts.at(heir).inheritProgram(name, hosts.ownKernel(), installation, jar);
+        Schema history = histories.get(name);
+        return history == null ? program : join(List.of(program, hosts.at(heir).inheritHistory(name, history)));
     }
 
     /** Frees the names of the vats that were lost. */

@@ -52,6 +52,7 @@ public final class SystemObject extends Reception {
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
     private final Table<String, Set<String>> inheritedDoubts = table();
+    private final Table<String, Schema> histories = table();
     private final Table<HostAuditLog.Key, AuditEntry> auditLog = table();
     private final Table<Integer, Instant> lostKeys = table();
     private final Table<String, Long> changesSent = table();
@@ -490,8 +491,21 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<List<String>> inheritHistory(String program, Schema history) {
+        registry().inheritHistory(program, history);
+        return Promise.of(List.of());
+    }
+
+    @Override
+    public Promise<Void> keepHistory(String program, Schema history) {
+        requireHost();
+        histories.put(program, history);
+        return Promise.done();
+    }
+
+    @Override
     Relisting relisting() {
-        return new Relisting(vats, installed, jars, hosts, this::waitFor);
+        return new Relisting(vats, installed, jars, histories, hosts, this::waitFor);
     }
 
     @Override

@@ -120,6 +120,11 @@ public final class LoadedProgram extends MeteredCode {
     }
 
     @Override
+    public boolean areUpgradesChecked() {
+        return true;
+    }
+
+    @Override
     public void endBudget() {
         super.endBudget();
         if (Meter.current().hasBrokenCallSite()) {

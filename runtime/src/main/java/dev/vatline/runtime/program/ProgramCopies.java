@@ -5,6 +5,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,11 +85,21 @@ final class ProgramCopies {
         }
 
         @Override
+        public <T extends @Nullable Object> T readSaved(Supplier<T> read) {
+            return jar.readSaved(read);
+        }
+
+        @Override
         public void checkBudget() {
             jar.checkBudget();
         }
 
         /** A turn that was aborted inside a library or an initializer can leave a cache half changed, or a class broken. */
+        @Override
+        public boolean areUpgradesChecked() {
+            return true;
+        }
+
         @Override
         public void endBudget() {
             jar.endBudget();

@@ -25,6 +25,11 @@ public interface Code {
         return type.type().getName();
     }
 
+    /** Whether each change of these classes is checked against what earlier ones saved. */
+    default boolean areUpgradesChecked() {
+        return false;
+    }
+
     /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
     default void startBudget() {}
 

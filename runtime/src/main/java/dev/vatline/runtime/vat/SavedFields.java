@@ -10,6 +10,7 @@ import dev.vatline.values.UnknownComponents;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
+import dev.vatline.values.Values;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ final class SavedFields {
 
     private SavedFields() {}
 
-    static void read(ValueReader in, LiveObject object) {
+    static void read(ValueReader in, LiveObject object, boolean isChecked) {
         in.expectSaved();
         in.startFields();
         Migrator migration = migration(in, object.type());
@@ -60,7 +61,7 @@ final class SavedFields {
             }
         }
         if (present < slots.length) {
-            initialize(object, isPresent, migration != null);
+            initialize(object, isPresent, migration != null, isChecked);
         }
         if (migration != null && earlier != null) {
             requireTaken(earlier, takenNames, object.type());
@@ -112,7 +113,7 @@ final class SavedFields {
     }
 
     /** Runs the initializers of the fields that were not saved, in Java's order: an ancestor's first. */
-    private static void initialize(LiveObject object, boolean[] isPresent, boolean isMigrating) {
+    private static void initialize(LiveObject object, boolean[] isPresent, boolean isMigrating, boolean isChecked) {
         ObjectType type = object.type();
         List<ObjectType.Slot> missing = Arrays.stream(type.slotsInOrder())
                 .filter(slot -> !isPresent[slot.index()])
@@ -124,6 +125,11 @@ final class SavedFields {
                     throw ValueException.wrongType(
                             "the object was saved without it, and only its constructor sets it: add a @Migration");
                 }
+                if (!isChecked && !isMigrating && mayBeRenamed(slot, object)) {
+                    throw ValueException.wrongType("the object was saved without it, and with the unknown "
+                            + Values.quote(object.unknownFields().getFirst().name())
+                            + ": mark it @SavedAs if it was renamed, and otherwise give it an initializer");
+                }
                 Object first = Initializers.run(
                         slot.field(), object.instance(), slot.shape().ofAbsent());
                 ObjectType.set(slot.field(), object.instance(), first);
@@ -131,6 +137,10 @@ final class SavedFields {
                 throw error.in(SavedState.place(type, slot.label().text()));
             }
         }
+    }
+
+    private static boolean mayBeRenamed(ObjectType.Slot missing, LiveObject object) {
+        return !object.unknownFields().isEmpty() && !Initializers.hasInitializer(missing.field());
     }
 
     private static int ancestors(Class<?> type) {

@@ -128,7 +128,7 @@ public final class SavedState {
                 scope.begin(object);
                 in.onUnknown(scope.kept());
                 in.share(sharedIn(state));
-                SavedFields.read(in, object);
+                SavedFields.read(in, object, code.areUpgradesChecked());
             }
             return object;
         });

@@ -67,8 +67,28 @@ class RegistryTest {
         release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE);
 
         assertThat(Bench.acts(bench.call(HOST, "push", "app", 1, true), Act.Send.class))
+                .filteredOn(send -> PlainValues.label(send.message().bytes()).equals("install"))
                 .map(install -> ((List<?>) ((List<?>) PlainValues.of(install.message())).get(5)).size())
                 .containsExactly(1, 1);
+    }
+
+    @Test
+    void anHeirStillKnowsWhatTheLostVersionsSaved() {
+        String table = "class App extends Durable<Void> { Table<%s, Long> rows = table(); }";
+        release(table.formatted("Long"), FrontDesk.Intent.DEPLOY);
+        finish(release("class App extends Durable<Void> {}", FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
+        Bench survivor = Bench.onClassPath();
+        Bench heir = Bench.onClassPath();
+
+        Bench.acts(bench.call(HOST, "push", "app", 1, true), Act.Send.class)
+                .forEach(send -> survivor.deliver(HOST, send.message()));
+        Bench.acts(survivor.call(HOST, "relistProgram", "app", 2), Act.Send.class)
+                .forEach(send -> heir.deliver(HOST, send.message()));
+
+        assertThat(release(heir, table.formatted("String"), FrontDesk.Intent.UPGRADE)
+                        .outcome()
+                        .toString())
+                .contains("key was Long and is now String");
     }
 
     @Test
@@ -119,6 +139,10 @@ class RegistryTest {
 
     /** Sends a jar and lets its loading end. Returns the turn that then releases it. */
     private Turn release(String source, FrontDesk.Intent intent) {
+        return release(bench, source, intent);
+    }
+
+    private static Turn release(Bench bench, String source, FrontDesk.Intent intent) {
         Turn loading = bench.call(HOST, "release", "app", Jars.compile(source), intent);
         List<Act.Await> steps = Bench.acts(loading, Act.Await.class);
         bench.settle(steps.getLast().promises()[0], Outcome.Data.NOTHING);

@@ -3,7 +3,9 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.runtime.Jars;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -23,6 +25,15 @@ class LargeStateTest {
                         "count")))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo("80000");
+    }
+
+    @Test
+    void soCanThatOfAProgramWithALibrary() {
+        Map<String, byte[]> files = Jars.classes(
+                source("List<LocalDate> days = List.of();", "case 'fill' -> days = " + DAYS + ";", "days.size()"));
+        files.put("META-INF/lib/tools.jar", Jars.compile("class Tool {}"));
+        Versions app = new Versions(Jars.zip(files));
+        assertThat(List.of(app.run("fill"), app.run(""))).containsOnly("80000");
     }
 
     @Test

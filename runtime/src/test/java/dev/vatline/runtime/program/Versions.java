@@ -118,7 +118,8 @@ final class Versions {
     }
 
     private Turn runTurn(Delivery delivery) {
-        return new TurnRunner(new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), current)
+        return new TurnRunner(
+                        new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), current.codeOf("app"))
                 .run(_ -> null);
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.wire.Act;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one version of a program does with the state that another saved. */
 class VersionsTest {
@@ -118,6 +120,51 @@ class VersionsTest {
 
         running[0] = Constructed.class;
         assertThat(bench.call(object, "show").isParked()).isTrue();
+    }
+
+    @Test
+    void aFieldThatMayHaveBeenRenamedOnTheClassPathParksItsObject() {
+        Class<?>[] running = {Before.class};
+        Bench bench = Jars.bench(_ -> running[0]);
+        long object = bench.create("Before");
+        running[0] = Renamed.class;
+        assertThat(bench.call(object, "show").isParked()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("nothing checks a class-path program's tables against what it saved")
+    void soDoesATable() {
+        Class<?>[] running = {WithRows.class};
+        Bench bench = Jars.bench(_ -> running[0]);
+        long object = bench.create("WithRows");
+        running[0] = WithRenamedRows.class;
+        assertThat(bench.call(object, "show").isParked()).isTrue();
+    }
+
+    static final class Renamed extends Durable<Void> implements Shown {
+        long second;
+
+        @Override
+        public Promise<String> show() {
+            return Promise.of("" + second);
+        }
+    }
+
+    static final class WithRows extends Before {
+        final Table<String, Long> cents = table();
+
+        WithRows() {
+            cents.put("ann", 500L);
+        }
+    }
+
+    static final class WithRenamedRows extends Before {
+        final Table<String, Long> balances = table();
+
+        @Override
+        public Promise<String> show() {
+            return Promise.of("" + balances.get("ann"));
+        }
     }
 
     interface Shown extends Remote {
