@@ -3,24 +3,29 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the frames that cannot go on as they are: those for an abandoned kernel, and those that follow a lost frame. */
 public final class LostFrames {
     private final Links links;
+    private final Abandonments abandonments;
     private final Transit transit;
     private final Places places;
     private final Replies replies;
 
-    LostFrames(Links links, Transit transit, Places places, Replies replies) {
+    LostFrames(Links links, Abandonments abandonments, Transit transit, Places places, Replies replies) {
         this.links = links;
+        this.abandonments = abandonments;
         this.transit = transit;
         this.places = places;
         this.replies = replies;
@@ -41,7 +46,8 @@ public final class LostFrames {
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
             case Frame.Unseen _ -> replies.fail(Reply.NONE, Errors.outcomeLost());
-            case Frame.Resolved resolved -> transit.discard(resolved.answer().copies());
+            case Frame.Resolved resolved ->
+                transit.discard(withoutSpared(resolved.answer().copies()));
             case MoveFrame.Told told -> transit.discard(told.answer().copies());
             case Frame.Resolve resolve -> transit.discard(resolve.resolution());
             default -> {}
@@ -70,6 +76,18 @@ public final class LostFrames {
             }
             default -> frame;
         };
+    }
+
+    /**
+     * An object in an answer to a lost shard may be a new vat's root, which nothing else holds until the vat has its name
+     * again. So until the first repair its weight is left for a survey to find, like any other that is lost.
+     */
+    private List<Copy> withoutSpared(List<Copy> copies) {
+        return abandonments.awaitsRepair()
+                ? copies.stream()
+                        .filter(copy -> Names.kind(copy.name()) != Names.Kind.OBJECT)
+                        .toList()
+                : copies;
     }
 
     /** An answer that is an object would say that the calls ahead of the watch have been sent on. */

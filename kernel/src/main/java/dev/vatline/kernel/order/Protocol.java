@@ -84,7 +84,7 @@ public final class Protocol {
                 store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places);
-        lostFrames = new LostFrames(links, transit, places, replies);
+        lostFrames = new LostFrames(links, abandonments, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);
         router = new Router(store.kernel(), detours, moves, links, gate, seams, this, forwarding, mailboxes);
