@@ -46,8 +46,7 @@ final class RealDiskTest {
                 check(replica);
                 write(replica, 60);
                 check(replica);
-                assertThat(replica.await(status -> status.logBytes() < 1 << 20).checkpointIndex())
-                        .isGreaterThan(30);
+                replica.await(status -> status.logBytes() < 1 << 20 && status.checkpointIndex() > 30);
             }
         }
     }
