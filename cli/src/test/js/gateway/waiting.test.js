@@ -30,7 +30,7 @@ test("POSTs that wait for their results hold neither memory nor other callers", 
   const statuses = [];
   for (const [index, item] of items.entries()) {
     statuses.push(addOnceHeldHasSettled("play-1", item, `waiting-${index}`));
-    await until(async () => (await play.items()).length > index - 10);
+    await until(async () => (await play.items()).length > index - (item === large ? 1 : 10));
   }
   await until(async () => (await play.items()).length === items.length);
   play.settle(await play.fresh());

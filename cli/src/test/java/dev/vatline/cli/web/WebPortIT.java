@@ -236,8 +236,9 @@ class WebPortIT {
         var publisher = ofString(body);
         List<HttpClient> callers =
                 IntStream.range(0, 30).mapToObj(_ -> connect(node(0))).toList();
+        // With a key, each body is sent only once.
         List<CompletableFuture<String>> answers = callers.stream()
-                .map(caller -> post(caller, node(0), null, publisher))
+                .map(caller -> post(caller, node(0), "large-" + callers.indexOf(caller), publisher))
                 .toList();
         assertThat(answers.stream().map(CompletableFuture::join)).containsOnly("200 {\"result\":\"play-0\"}");
     }
