@@ -85,7 +85,7 @@ public final class Hosting {
         ParkedTurns parkedTurns = new ParkedTurns(store, vats);
         Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, this::startMove, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
-        heldTurns = new HeldTurns(store, vats, settings.caps().turnBytes());
+        heldTurns = new HeldTurns(store, vats, continuations, settings.caps().turnBytes());
         turns = new Turns(
                 store,
                 settings.caps(),

@@ -103,7 +103,7 @@ public final class Scheduler {
                     continuations.noticeOnArrival(alarm.vat(), alarm.id());
                 } else if (Names.kind(alarm.id()) == Names.Kind.OBJECT) {
                     vats.notice(alarm.vat(), alarm.id());
-                } else if (vats.isOpen(alarm.vat())) {
+                } else if (vats.isOpen(alarm.vat()) && !heldTurns.holdsBack(alarm.vat(), alarm.id())) {
                     continuations.ring(alarm);
                 }
             }

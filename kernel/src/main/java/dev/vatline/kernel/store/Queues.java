@@ -16,6 +16,11 @@ public final class Queues<V> {
         items.add(owner, span.tail++, item);
     }
 
+    /** Puts an item in the place of the last that was taken. There must have been one. */
+    public void pushFirst(long owner, Span span, V item) {
+        items.add(owner, --span.head, item);
+    }
+
     /** The item at an index from the span's head up to its tail. */
     public V get(long owner, long index) {
         return Objects.requireNonNull(items.peek(owner, index));

@@ -129,7 +129,7 @@ public enum Space {
     ARRIVING_VATS(57),
     /** (vat, name): an entry that stays until its vat's move has settled. */
     KEPT_ENTRIES(58),
-    /** (vat, id): a continuation whose time came before its vat had arrived. */
+    /** (vat, id): a continuation whose time came before its vat had arrived, or while its turn was held. */
     DUE_ON_ARRIVAL(59),
     /** (object, 0): where an object was found, after the way there had been abandoned. */
     REDIRECTS(60),

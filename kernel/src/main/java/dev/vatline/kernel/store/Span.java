@@ -8,7 +8,7 @@ public final class Span {
     long head;
     long tail;
 
-    /** How many items have ever been taken. */
+    /** How many items have ever been taken, less those that were put in their place. */
     public long head() {
         return head;
     }

@@ -170,7 +170,7 @@ public final class Continuations {
         return remainingMillis > 0;
     }
 
-    /** Keeps the notice of a vat that has yet to arrive. Its source's clock may be behind this one. */
+    /** Keeps the notice of a vat that has yet to arrive, since its source's clock may be behind this one, or of one whose turn is held. */
     public void noticeOnArrival(long vat, long id) {
         if (continuations.peek(vat, id) != null) {
             dueOnArrival.put(vat, id, true);

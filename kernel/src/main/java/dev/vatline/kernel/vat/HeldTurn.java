@@ -24,6 +24,9 @@ final class HeldTurn {
     /** Its large values are the drafts. */
     final Turn turn;
 
+    /** None of the timers that it sets is due before this. If one's time had passed already, it is when the turn ran. */
+    final long firstDueMillis;
+
     private final Store store;
     private final Predicate<Turn> approval;
     private final List<BlobDraft> drafts = new ArrayList<>();
@@ -37,6 +40,11 @@ final class HeldTurn {
         this.isContinuation = isContinuation;
         this.approval = approval;
         turn = new Turn(ran.acts().stream().map(this::drafted).toList(), drafted(ran.outcome()), false, ran.resolver());
+        firstDueMillis = ran.acts().stream()
+                .mapToLong(act -> act instanceof Act.Await await ? await.deadlineMillis() : Act.Await.NEVER)
+                .map(deadlineMillis -> Math.max(deadlineMillis, store.timeMillis()))
+                .min()
+                .orElse(Act.Await.NEVER);
     }
 
     /** Whether a turn has a value that is larger than a part. */

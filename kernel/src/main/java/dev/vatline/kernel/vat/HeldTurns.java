@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.store.BlobDraft;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.wire.Act;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,21 +19,26 @@ import org.jspecify.annotations.Nullable;
 public final class HeldTurns {
     private final Store store;
     private final Vats vats;
+    private final Continuations continuations;
     private final long mostBytes;
     private final Map<Long, HeldTurn> byVat = new HashMap<>();
     private final Deque<HeldTurn> unwritten = new ArrayDeque<>();
     private long unwrittenBytes;
 
     /** @param mostBytes past this much in memory, values are written at once */
-    public HeldTurns(Store store, Vats vats, long mostBytes) {
+    public HeldTurns(Store store, Vats vats, Continuations continuations, long mostBytes) {
         this.store = store;
         this.vats = vats;
+        this.continuations = continuations;
         this.mostBytes = mostBytes;
     }
 
     /** Deletes what the last leader had half written, and has its held turns run again. */
     public void resume() {
-        BlobDraft.discardAll(store).forEach(this::wake);
+        for (long vat : BlobDraft.discardAll(store)) {
+            continuations.arrive(vat);
+            wake(vat);
+        }
     }
 
     public boolean isWriting() {
@@ -58,11 +64,26 @@ public final class HeldTurns {
             unwritten.remove(turn);
             unwrittenBytes -= turn.unwrittenBytes();
             turn.close();
+            continuations.arrive(vat);
         }
     }
 
     public boolean has(long vat) {
         return !byVat.isEmpty() && byVat.containsKey(vat);
+    }
+
+    /** Keeps a timer that has come due, if one that a held turn sets must go first. Returns whether it did. */
+    public boolean holdsBack(long vat, long timer) {
+        HeldTurn turn = byVat.get(vat);
+        Continuation due = turn == null ? null : continuations.peek(vat, timer);
+        boolean isLater = turn != null
+                && due != null
+                && due.deadlineMillis != Act.Await.NEVER
+                && due.deadlineMillis > turn.firstDueMillis;
+        if (isLater) {
+            continuations.noticeOnArrival(vat, timer);
+        }
+        return isLater;
     }
 
     void add(HeldTurn turn) {

@@ -307,9 +307,9 @@ public final class Parking {
         if (attempt.isParked()) {
             stall.parked = id;
             parkedTurns.park(id, vat.id, object, isCall, attempt);
-        } else {
-            // The turn is held. If it is forgotten, this has it run again.
-            wake(vat, object);
+        } else if (!pacing.isPaced(vat.id, object)) {
+            // The turn is held. If it is forgotten, this has it run again, and before any later timer.
+            vats.resumeFirst(vat, object);
         }
     }
 

@@ -188,6 +188,16 @@ public final class Vats implements Mailboxes {
         return vat.inbox.tail() - 1;
     }
 
+    /** Has an object's stall go on before all other mail, if the vat has had any. */
+    void resumeFirst(Vat vat, long object) {
+        if (vat.inbox.head() == 0) {
+            post(vat.id, new Mail.Resume(object));
+        } else {
+            inboxes.pushFirst(vat.id, vat.inbox, new Mail.Resume(object));
+            wake(vat);
+        }
+    }
+
     @Override
     public String nameOf(long id) {
         Vat vat = vats.peek(id, 0);
