@@ -219,7 +219,10 @@ public final class Sessions {
     public void noteCertain(long id, Mail.Told answer) {
         Attachment attachment = attachments.get(id);
         if (attachment != null) {
-            attachment.certainAnswer = answer;
+            // The note can outlast the answer's rows, and a value that is stored apart goes with those.
+            boolean isStoredApart = answer.answer().outcome() instanceof Outcome.Data data
+                    && !data.value().isInMemory();
+            attachment.certainAnswer = isStoredApart ? null : answer;
         }
     }
 
