@@ -201,7 +201,7 @@ final class SavedCluster implements AutoCloseable {
         return network.addHost("caller-" + callers++, REGION, new Peer.Client());
     }
 
-    private Stream<KernelDriver> drivers() {
+    Stream<KernelDriver> drivers() {
         return nodes.stream().flatMap(running -> running.node().drivers().stream());
     }
 
