@@ -9,7 +9,8 @@
 of a name (`Incarnations`). If a second comes while the first is connected, the first is challenged: if it answers, the second is refused, and after 0.9 s of silence the first is. The loser is never heard again,
 and exits with 1 when it is told. Nodes tell each other whom they have displaced as they connect, so one that restarts knows again before it passes the gate.
 
-Letting the newest always win is simpler. But then a clone stops a healthy node, and so does a hello from a dead process that is read late.
+Letting the newest always win is simpler. But then a clone stops a healthy node, and so does a hello from a dead process that is read late. The number therefore begins with the process's start time, and one that
+seems older must come twice, 0.9 s apart. Without that, a healthy node exited in 9 of 1,500 random runs.
 
 **Cost.** The first dial to a node that has restarted is repeated. After a power cut, a node is let in once its old connections are reset, or after 0.9 s. Funnels are not checked, since they carry
 only kernels' packets. A node remembers 32 displaced processes of each name.

@@ -85,7 +85,8 @@ public final class Node implements Acceptor {
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
         time = new ClusterTime(firstLoop);
-        var incarnations = new Incarnations(self, machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
+        var incarnations = new Incarnations(
+                self, firstLoop.wallMillis(), machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
         control = new ControlPath(
                 machine.control(),
                 self,

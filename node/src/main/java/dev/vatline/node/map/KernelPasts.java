@@ -1,7 +1,7 @@
 package dev.vatline.node.map;
 
 import dev.vatline.log.Storage;
-import dev.vatline.node.SavedFile;
+import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
 import java.util.BitSet;

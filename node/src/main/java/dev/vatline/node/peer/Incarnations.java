@@ -30,6 +30,9 @@ public final class Incarnations {
     /** A process that takes longer to answer a challenge would have lost its leaderships anyway. */
     private static final long CHALLENGE_MILLIS = 900;
 
+    /** A process's number has its wall clock at its start above these. The order is only a hint, since clocks can be wrong. */
+    private static final int RANDOM_BITS = 20;
+
     private static final int DISPLACED_PER_NODE = 32;
 
     /** Far below the size of a packet that a port reads from a connection that it has yet to admit. */
@@ -50,10 +53,10 @@ public final class Incarnations {
     private final CompletableFuture<String> ousting = new CompletableFuture<>();
 
     /** @param random must differ at each start */
-    public Incarnations(Self self, long random, RestoreMarks marks) {
+    public Incarnations(Self self, long startedMillis, long random, RestoreMarks marks) {
         this.self = self;
         this.marks = marks;
-        own = random | 1;
+        own = startedMillis << RANDOM_BITS | Math.floorMod(random, 1L << RANDOM_BITS) | 1;
     }
 
     /** Gives {@code stop} the reason, once this process is known to have been displaced. */
@@ -110,7 +113,8 @@ public final class Incarnations {
         if (name.displaced.contains(number)) {
             return "another process has run under the name " + self.nameOf(node) + " since this one started";
         }
-        if (name.holder != number && !name.lines.isEmpty()) {
+        // One that seems older may be dead, and its packets late. If it is not, it will try again.
+        if (name.holder != number && (!name.lines.isEmpty() || number < name.holder)) {
             if (name.challenger == Incarnation.UNKNOWN) {
                 name.challenger = number;
                 name.challengedMillis = nowMillis;
@@ -153,6 +157,9 @@ public final class Incarnations {
         Name name = name(line.node());
         if (name.holder == number) {
             name.lines.add(line);
+            if (name.challenger != Incarnation.UNKNOWN) {
+                line.challenge(name.challenger);
+            }
         }
         return name.holder == number;
     }

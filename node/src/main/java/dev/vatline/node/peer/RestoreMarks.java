@@ -3,7 +3,7 @@ package dev.vatline.node.peer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
-import dev.vatline.node.SavedFile;
+import dev.vatline.node.file.SavedFile;
 import dev.vatline.platform.Loop;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package dev.vatline.node.replica;
 
 import dev.vatline.log.Storage;
-import dev.vatline.node.SavedFile;
+import dev.vatline.node.file.SavedFile;
 import dev.vatline.platform.Loop;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;

@@ -63,7 +63,7 @@ class ChannelsTest {
                     .toList());
     private final Self self = new Self("b", charter);
     private final Incarnations incarnations =
-            new Incarnations(self, 1, new RestoreMarks(loop, new Storage(RealDisk.at(folder), null)));
+            new Incarnations(self, 1, 1, new RestoreMarks(loop, new Storage(RealDisk.at(folder), null)));
     private final Channels channels = new Channels(
             loop,
             0,

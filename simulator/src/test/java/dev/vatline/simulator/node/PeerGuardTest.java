@@ -8,7 +8,9 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.Hello;
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,32 @@ class PeerGuardTest {
         Probe probe = new Probe(world, "east-0", new Peer.Node("west-0"));
 
         assertThat(world.runUntil(probe::isClosed, Duration.ofSeconds(11))).isTrue();
+    }
+
+    @Test
+    void aLateHelloFromADeadProcessDoesNotDisplaceItsSuccessor() {
+        SimulatedNode node = world.node("west-0");
+        Incarnation dead = new Incarnation(node.incarnation() - 2, Incarnation.UNKNOWN, List.of());
+        Cut cut = world.network()
+                .partition(List.of(node.host()), List.of(world.node("east-0").host()));
+        world.network().reset(node.host(), world.node("east-0").host());
+        world.run(Duration.ofMillis(100));
+
+        assertRefused(
+                "west-0",
+                new Hello(
+                        PeerMessage.VERSION,
+                        fingerprint,
+                        cluster,
+                        "east-0",
+                        1,
+                        LOOP,
+                        Lane.LINKS,
+                        dead,
+                        Incarnation.UNKNOWN),
+                "may still be running");
+        cut.mend();
+        assertThat(world.runUntil(() -> !node.isUp(), Duration.ofSeconds(5))).isFalse();
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.vatline.node;
+package dev.vatline.node.file;
 
 import dev.vatline.log.Storage;
 import dev.vatline.platform.Loop;
