@@ -7,8 +7,8 @@
 **Fix.** With unchecked code, an object is parked if it has an unknown field and lacks one that has no initializer. `@SavedAs`, an initializer or a migration lets it go on.
 
 **Still open.** A renamed table starts empty, with its old rows kept. Its name is only in its rows' keys, so finding that out would take scans at each miss. Nothing could then say that a removal
-beside an addition was meant, as `--allow-removals` does for a deployed program.
+beside an addition was meant, as `--allow-removals` does for a deployed program. For the same reason a renamed field that has an initializer starts from it, with its old value kept.
 
 **Cost.** A program that removed one field and later added another must give that an initializer.
 
-**Tests.** `VersionsTest.aFieldThatMayHaveBeenRenamedOnTheClassPathParksItsObject`, and `soDoesATable`, which is expected to fail.
+**Tests.** `VersionsTest.aFieldThatMayHaveBeenRenamedOnTheClassPathParksItsObject`, and `soDoesATable` and `andAFieldThatHasAnInitializer`, which are expected to fail.

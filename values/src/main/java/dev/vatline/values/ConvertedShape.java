@@ -122,7 +122,9 @@ public final class ConvertedShape implements Shape {
 
     /** Whether what is saved again says all that was read. A component that an earlier version lacked may be filled in. */
     private static boolean keeps(@Nullable Object read, @Nullable Object again) {
-        if (read instanceof BigDecimal number && again instanceof BigDecimal other) {
+        if (Objects.deepEquals(read, again)) {
+            return true;
+        } else if (read instanceof BigDecimal number && again instanceof BigDecimal other) {
             return number.compareTo(other) == 0;
         } else if (read instanceof Optional<?> one && again instanceof Optional<?> other) {
             return one.isEmpty() || keeps(one.get(), other.orElse(null));
@@ -131,11 +133,21 @@ public final class ConvertedShape implements Shape {
             return IntStream.range(0, record.names().size())
                     .allMatch(i -> isBlank(record.component(read, i))
                             || keeps(record.component(read, i), record.component(again, i)));
-        } else if (read instanceof List<?> items && again instanceof List<?> others) {
-            return items.size() == others.size()
-                    && IntStream.range(0, items.size()).allMatch(i -> keeps(items.get(i), others.get(i)));
+        } else if (read instanceof Collection<?> items && again instanceof Collection<?> others) {
+            return keeps(items.toArray(), others.toArray());
+        } else if (read instanceof Object[] items && again instanceof Object[] others) {
+            return items.length == others.length
+                    && IntStream.range(0, items.length).allMatch(i -> keeps(items[i], others[i]));
+        } else if (read instanceof Map<?, ?> map && again instanceof Map<?, ?> other) {
+            return map.keySet().equals(other.keySet())
+                    ? map.entrySet().stream().allMatch(entry -> keeps(entry.getValue(), other.get(entry.getKey())))
+                    : keeps(map.keySet(), other.keySet()) && keeps(map.values(), other.values());
         }
-        return RoundTrip.isSame(read, again);
+        return read != null
+                && again != null
+                && covering(read.getClass())
+                        .filter(inner -> inner.type.isInstance(again) && keeps(inner.save(read), inner.save(again)))
+                        .isPresent();
     }
 
     private static boolean isBlank(@Nullable Object component) {

@@ -38,6 +38,28 @@ final class Absences {
                 : null;
     }
 
+    /**
+     * Why a migration cannot take a field, or null. A cluster can skip versions, so it may never have run the form, or the
+     * version that added the field.
+     */
+    static @Nullable String neverSaved(String path, Part taken, Schema saved, boolean allowRemovals) {
+        String form = taken.parent();
+        if (saved.parts().containsKey(path) || !saved.parts().containsKey(form)) {
+            return null;
+        }
+        String problem = "a migration takes " + path + ", which no version has saved";
+        boolean isNewMigration = !saved.parts().containsKey(saved.formAfter(form));
+        if (taken.type().endsWith("?")) {
+            return isNewMigration && !allowRemovals ? problem + "; if you mean it, allow removals" : null;
+        }
+        return isNewMigration || hasSavedFields(form, saved) ? problem : null;
+    }
+
+    private static boolean hasSavedFields(String form, Schema saved) {
+        return saved.parts().subMap(form + ".", form + "/").values().stream()
+                .anyMatch(part -> part.role() == Role.FIELD && part.parent().equals(form) && !part.is(Mark.MIGRATED));
+    }
+
     /** Whether it is a field that came with a migration, and that objects in the first form therefore lack. */
     private static boolean isNewInItsForm(String path, Part part, Schema saved) {
         Part form = saved.parts().get(part.parent());

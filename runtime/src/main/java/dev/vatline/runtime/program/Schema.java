@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -147,6 +148,14 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
                 .map(position -> parts.subMap(path + "." + position + ":", path + "." + position + ";"))
                 .takeWhile(component -> !component.isEmpty())
                 .flatMap(component -> keyTypes(component.firstKey()));
+    }
+
+    /** The path of the form that follows one of a class's. */
+    String formAfter(String form) {
+        Part part = Objects.requireNonNull(parts.get(form));
+        return part.role() == Role.FORM
+                ? formPath(part.parent(), Integer.parseInt(form.substring(form.lastIndexOf('#') + 1)) + 1)
+                : formPath(form, 2);
     }
 
     static String formPath(String path, int form) {

@@ -66,10 +66,8 @@ public record Upgrade(Schema saved, Schema next) {
         next.parts().forEach((path, after) -> {
             if (isAdded(path, after)) {
                 add(path, addition(path, after), problems);
-            } else if (after.is(Mark.TAKEN)
-                    && saved.parts().containsKey(after.parent())
-                    && !saved.parts().containsKey(path)) {
-                problems.add(new Problem(path, "a migration takes " + path + ", which no version has saved"));
+            } else if (after.is(Mark.TAKEN)) {
+                add(path, Absences.neverSaved(path, after, saved, allowRemovals), problems);
             }
         });
         return problems;

@@ -21,6 +21,10 @@ final class Watch {
     private static final long MAX_GAP_NANOS = 100_000_000;
     private static final long BRIEFLY_STILL_NANOS = 100_000_000;
     private static final long LONG_STILL_NANOS = 1_500_000_000;
+
+    /** A deployed turn has nothing to block on, so a shorter stillness is taken for its machine's. */
+    private static final long DEPLOYED_STILL_NANOS = 30_000_000_000L;
+
     private static final long NOT_READ = -1;
 
     private final Thread thread;
@@ -98,7 +102,11 @@ final class Watch {
             stillNanos = 0;
         } else {
             stillNanos += passedNanos;
-            if (stillNanos >= BRIEFLY_STILL_NANOS && isBlocked()) {
+            // A thread that only lacked a processor must run to show its stack, and one that has run may have left a
+            // read.
+            if (stillNanos >= BRIEFLY_STILL_NANOS
+                    && isBlocked()
+                    && Meter.THREADS.getThreadCpuTime(thread.threadId()) == processorNanos) {
                 waitedNanos += stillNanos;
                 stillNanos = 0;
             }
@@ -112,7 +120,7 @@ final class Watch {
      * Only the length of its stillness tells them apart. A slow disk under the kernel's reads is not the turn's doing.
      */
     private boolean isBlocked() {
-        boolean isLong = stillNanos >= LONG_STILL_NANOS;
+        boolean isLong = stillNanos >= (meter.isTrusted() ? LONG_STILL_NANOS : DEPLOYED_STILL_NANOS);
         if (!isLong && !meter.isTrusted()) {
             return false;
         }

@@ -9,11 +9,19 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BrokenClassesTest {
+    private static final AtomicBoolean OVERFLOWS = new AtomicBoolean(true);
+
     private static final class Overflowed {
         static final Object VALUE = fail(new StackOverflowError());
+    }
+
+    private static final class OverflowedOnce {
+        static final Object VALUE = OVERFLOWS.getAndSet(false) ? fail(new StackOverflowError()) : "whole";
     }
 
     private static final class WrongEverywhere {
@@ -28,6 +36,14 @@ class BrokenClassesTest {
         assertThat(endsNode(() -> fail(new NoClassDefFoundError("Could not initialize class java.util.Formatter"))))
                 .isFalse();
         assertThat(endsNode(() -> fail(new NoClassDefFoundError("app/Absent")))).isFalse();
+    }
+
+    /** The class stands in for one of the JDK's, and its error is thrown by hand. */
+    @Test
+    @ExpectedToFail("the JVM never initializes a class again, so the node exits")
+    void oneOverflowInAnInitializerDoesNotEndTheNode() throws InterruptedException {
+        assertThat(endsNode(() -> assertThat(OverflowedOnce.VALUE).isEqualTo("whole")))
+                .isFalse();
     }
 
     /** A real overflow at just that depth could break this JVM's own classes. */

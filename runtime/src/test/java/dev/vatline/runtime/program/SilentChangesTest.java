@@ -54,6 +54,35 @@ class SilentChangesTest {
         assertThat(app.run("")).isEqualTo("1.239");
     }
 
+    /** Each row has what a class is saved as, and how that is made from its bytes and gives them back. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Map<String, byte[]> | Map.of("a", bytes)                  | saved.it().get("a")
+            Set<byte[]>         | Set.of(bytes)                       | saved.it().iterator().next()
+            Set<Part>           | Set.of(new Part(bytes))             | saved.it().iterator().next().bytes()
+            Part[]              | new Part[] {new Part(bytes)}        | saved.it()[0].bytes()
+            Deque<Part>         | new ArrayDeque<>(List.of(new Part(bytes))) | saved.it().peek().bytes()
+            Raw                 | new Raw(bytes[0])                   | new byte[] {saved.it().only}
+            """)
+    void aConversionCanCopyWhatHasNoEquals(String type, String saved, String restored) {
+        Map<String, byte[]> files = Jars.classes(source("""
+                public record Part(byte[] bytes) {} public record Saved(%s it) {}
+                public static final class Raw { final byte only; Raw(byte only) { this.only = only; } }
+                public static final class OfRaw implements Conversion<Raw, Byte> {
+                  public Byte save(Raw raw) { return raw.only; } public Raw restore(Byte saved) { return new Raw(saved); } }
+                public static final class Seal { final byte[] bytes; Seal(byte[] bytes) { this.bytes = bytes.clone(); }
+                  public int hashCode() { return 0; }
+                  public boolean equals(Object other) { return other instanceof Seal seal && Arrays.equals(bytes, seal.bytes); } }
+                public static final class OfSeal implements Conversion<Seal, Saved> {
+                  public Saved save(Seal seal) { byte[] bytes = seal.bytes.clone(); return new Saved(%s); }
+                  public Seal restore(Saved saved) { return new Seal(%s); } }
+                Seal seal = new Seal(new byte[] {7});""".formatted(type, saved, restored), "", "seal.bytes[0]"));
+        files.put(
+                "META-INF/services/dev.vatline.api.Conversion",
+                "app.A$OfSeal\napp.A$OfRaw".getBytes(StandardCharsets.UTF_8));
+        assertThat(new Versions(Jars.zip(files)).run("")).isEqualTo("7");
+    }
+
     /** Each row has what stands before the class, its parent, and its members in two versions. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -78,6 +78,48 @@ class SleepingObjectsTest {
     }
 
     @Test
+    void aClusterThatSkippedAFormCanBeUpgradedAgain() {
+        Versions app = new Versions(source("long euros = 5;", "", "euros"));
+        String third = """
+                long mills; record One(long euros) {} record Two(long cents) {}
+                @Migration(from = 1) void f(One old) { mills = old.euros() * 1000; }
+                @Migration(from = 2) void g(Two old) { mills = old.cents() * 10; }""";
+        assertThat(app.upgrade(source(third, "", "mills"))).isEmpty();
+        assertThat(app.upgrade(source(third, "", "(mills + 1)"))).isEmpty();
+        assertThat(app.run("")).isEqualTo("5001");
+    }
+
+    @Test
+    void soCanOneThatFirstMetAClassInALaterForm() {
+        Versions app = new Versions(source("", "", "0"));
+        String added = "static class B extends Durable<Void> { " + TAKING.formatted("long", "") + " }";
+        assertThat(app.upgrade(source(added, "", "1"))).isEmpty();
+        assertThat(app.upgrade(source(added, "", "2"))).isEmpty();
+    }
+
+    @Test
+    void aClusterThatSkippedAFieldCanTakeTheMigrationThatOthersNeed() {
+        Versions app = new Versions(source("", "", "0"));
+        String taking = TAKING.formatted("Optional<Long>", ".orElse(100_000L)");
+        assertThat(app.upgrade(source(taking, "", "ceiling")))
+                .singleElement()
+                .asString()
+                .contains("no version has saved; if you mean it, allow removals");
+        assertThat(app.upgrade(Jars.compile(source(taking, "", "ceiling")), true))
+                .isEmpty();
+        assertThat(app.upgrade(source(taking, "", "ceiling.negate()"))).isEmpty();
+        assertThat(app.run("")).isEqualTo("-1000.00");
+    }
+
+    @Test
+    void aMigrationThatIsChangedCannotTakeAFieldThatNoVersionSaved() {
+        Versions app = new Versions(source("long limit;", "", "0"));
+        assertThat(app.upgrade(source(TAKING.formatted("long", ""), "", "0"))).isEmpty();
+        assertThat(app.upgrade(source(TAKING.formatted("long cents, long", ""), "", "0")))
+                .containsExactly("a migration takes app.A.cents, which no version has saved");
+    }
+
+    @Test
     void aSchemaThatAReleaseSavedLearnsWhichPartsCameLate() {
         Schema first = schema("long early;");
         Schema newest = schema("long early; long late;");

@@ -141,6 +141,25 @@ class VersionsTest {
         assertThat(bench.call(object, "show").isParked()).isTrue();
     }
 
+    @Test
+    @ExpectedToFail("nothing tells a class-path program's renamed field from a new one that has an initializer")
+    void andAFieldThatHasAnInitializer() {
+        Class<?>[] running = {Before.class};
+        Bench bench = Jars.bench(_ -> running[0]);
+        long object = bench.create("Before");
+        running[0] = RenamedAndInitialized.class;
+        assertThat(bench.call(object, "show").isParked()).isTrue();
+    }
+
+    static final class RenamedAndInitialized extends Durable<Void> implements Shown {
+        long second = 0;
+
+        @Override
+        public Promise<String> show() {
+            return Promise.of("" + second);
+        }
+    }
+
     static final class Renamed extends Durable<Void> implements Shown {
         long second;
 
