@@ -33,6 +33,18 @@ final class Blocks {
             scope.pace();
         }
         Draft draft = outer == null ? new Draft(caller) : outer;
+        try {
+            return run(draft, outer, key, block);
+        } finally {
+            if (outer == null) {
+                draft.afterBlock.forEach(Runnable::run);
+            }
+        }
+    }
+
+    private <T extends @Nullable Object> T run(
+            Draft draft, @Nullable Draft outer, @Nullable String key, Supplier<T> block) {
+        Caller caller = draft.caller;
         int start = draft.steps.size();
         caller.block = draft;
         T returned;

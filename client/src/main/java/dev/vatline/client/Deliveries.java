@@ -3,10 +3,7 @@ package dev.vatline.client;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import java.lang.ref.Reference;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +19,6 @@ final class Deliveries {
     private final ClientScope scope;
     private final Executor executor;
 
-    /** Calls on objects of an earlier process, which this one has not published yet. */
-    private final Map<ExportedObject, List<Call>> unclaimed = new HashMap<>();
-
     private boolean stopped;
     private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
 
@@ -39,19 +33,7 @@ final class Deliveries {
         }
         Call call = new Call(event, export, arguments);
 
-        if (export != null && (export.target == null || unclaimed.containsKey(export))) {
-            unclaimed.computeIfAbsent(export, _ -> new ArrayList<>()).add(call);
-        } else {
-            executor.execute(() -> run(call));
-        }
-    }
-
-    /** Starts the calls that were waiting for this object to be published. */
-    synchronized void claim(ExportedObject export) {
-        List<Call> calls = unclaimed.remove(export);
-        if (calls != null && !stopped) {
-            calls.forEach(call -> executor.execute(() -> run(call)));
-        }
+        executor.execute(() -> run(call));
     }
 
     /** Starts no more calls. The result completes when the one that is running has returned. */

@@ -52,6 +52,9 @@ final class Draft implements Work {
     @Nullable
     Once once;
 
+    /** What must wait until its block of calls has been sent or given up. */
+    List<Runnable> afterBlock = List.of();
+
     Draft(Caller caller) {
         this.caller = caller;
         this.trace = caller.trace;
@@ -60,6 +63,11 @@ final class Draft implements Work {
     Draft add(Step step) {
         steps.add(step);
         return this;
+    }
+
+    void runAfterBlock(Runnable task) {
+        afterBlock = afterBlock.isEmpty() ? new ArrayList<>() : afterBlock;
+        afterBlock.add(task);
     }
 
     boolean hasCall() {

@@ -19,14 +19,12 @@ final class ExportedObject {
     /** Its name in the kernel, or none. The loop owns it. */
     long kernelName;
 
-    private final boolean inherited;
     private WeakReference<@Nullable Held> handle = new WeakReference<>(null);
     private volatile @Nullable Held published;
 
     ExportedObject(long name, @Nullable Target target) {
         this.name = name;
         this.target = target;
-        this.inherited = target == null;
     }
 
     /** The handle that the program can still use, if there is one. */
@@ -47,11 +45,6 @@ final class ExportedObject {
     /** Keeps its handle for as long as the client runs. */
     void publish(Held held) {
         published = held;
-    }
-
-    /** Whether an earlier process made it. */
-    boolean isInherited() {
-        return inherited;
     }
 
     boolean isPublished() {

@@ -4,6 +4,7 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
@@ -45,10 +46,7 @@ final class Offers {
         waits.stall(session.ready);
         ExportedObject export = scope.exports.publish(label, target(type, object));
         Held held = export.handleOrNew(scope.holdings);
-        if (!export.isInherited()) {
-            scope.submit(new Draft(scope.caller()).add(new Draft.Offer(held, label)));
-        }
-        session.deliveries.claim(export);
+        scope.submit(new Draft(scope.caller()).add(new Draft.Offer(held, label)));
         return References.proxy(held, type);
     }
 
@@ -68,21 +66,41 @@ final class Offers {
         Deferred<T> deferred = newPromise();
         CompletableFuture<Void> decided = new CompletableFuture<>();
         scope.own(Objects.requireNonNull(References.handleOf(deferred.promise()))).decided = decided;
-        var _ = stage.whenComplete((value, error) -> {
-            try {
-                if (error == null) {
-                    deferred.resolver().resolve(value);
-                } else {
-                    deferred.resolver().reject(Failure.of(cause(error), scope.origin()));
-                }
-            } catch (RuntimeException notAValue) {
-                deferred.resolver().reject(notAValue);
-            }
-            scope.intake.submit(
-                    new Work.Release(scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())))));
+        Held resolver = scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())));
+        Runnable finish = () -> {
+            scope.intake.submit(new Work.Release(resolver));
             decided.complete(null);
+        };
+        var _ = stage.whenComplete((value, error) -> {
+            decide(deferred.resolver(), value, error);
+            Draft block = scope.caller().block;
+            if (block == null) {
+                finish.run();
+                return;
+            }
+            // The decision has become a step of the block in which the stage completed, and that may yet throw.
+            int index = block.steps.size() - 1;
+            Draft.Step decision = block.steps.get(index);
+            block.runAfterBlock(() -> {
+                if (index >= block.steps.size() || !decision.equals(block.steps.get(index))) {
+                    decide(deferred.resolver(), value, error);
+                }
+                finish.run();
+            });
         });
         return deferred.promise();
+    }
+
+    private <T extends @Nullable Object> void decide(Resolver<T> resolver, T value, @Nullable Throwable error) {
+        try {
+            if (error == null) {
+                resolver.resolve(value);
+            } else {
+                resolver.reject(Failure.of(cause(error), scope.origin()));
+            }
+        } catch (RuntimeException notAValue) {
+            resolver.reject(notAValue);
+        }
     }
 
     Promise<Void> room(Remote reference) {

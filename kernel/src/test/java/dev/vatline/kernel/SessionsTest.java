@@ -88,6 +88,9 @@ class SessionsTest {
         script.settle();
         assertThat(first.line.ending()).contains("taken the session over");
         assertThat(second.events(Event.Published.class)).containsExactly(new Event.Published("inbox", object));
+        assertThat(second.events(Event.Deliver.class)).isEmpty();
+        second.send(new Act.Publish("inbox", object));
+        script.settle();
         List<Event.Deliver> again = second.events(Event.Deliver.class);
         assertThat(again.subList(0, given.size() - 1).equals(given.subList(1, given.size())))
                 .isTrue();

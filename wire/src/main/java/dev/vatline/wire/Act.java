@@ -117,6 +117,7 @@ public sealed interface Act {
     /** Ends the client's turn for a call that was delivered to it. Until then, the call can be delivered again. */
     record Answer(long call, Outcome outcome) implements OfClient {}
 
-    /** Gives one of the client's objects a label, by which a later process in the same session finds it. */
+    /** Gives one of the client's objects a label, by which a later process in the same session finds it. That one gets
+     * the object's calls once it has done the same. */
     record Publish(String label, long object) implements OfClient {}
 }

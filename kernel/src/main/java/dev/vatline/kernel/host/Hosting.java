@@ -17,6 +17,7 @@ import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
 import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.session.Claims;
 import dev.vatline.kernel.session.Clients;
 import dev.vatline.kernel.session.Events;
 import dev.vatline.kernel.session.IdempotencyKeys;
@@ -101,7 +102,7 @@ public final class Hosting {
                 meters);
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists, protocol.unseen);
-        OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
+        OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol);
         SessionRows rows = new SessionRows(heap);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions =

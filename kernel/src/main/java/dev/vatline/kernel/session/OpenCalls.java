@@ -17,7 +17,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
-/** Calls to a client's objects, from when they leave its inbox until it answers. Each new incarnation gets them again. */
+/** Calls to a client's objects, from when they leave its inbox until it answers. Each new incarnation gets them again,
+ * those on a published object once it has published that too. Between incarnations, calls on any other object fail. */
 public final class OpenCalls {
     private static final int WINDOW_CALLS = 4096;
     private static final int WINDOW_BYTES = 16 << 20;
@@ -26,16 +27,18 @@ public final class OpenCalls {
     private final Store store;
     private final Vats vats;
     private final Events events;
+    private final Claims claims;
     private final Failures failures;
     private final Protocol protocol;
 
     /** The first message's copies have been adopted, and its references are mentioned. */
     private final Table<Call> calls;
 
-    public OpenCalls(Store store, Vats vats, Events events, Failures failures, Protocol protocol) {
+    public OpenCalls(Store store, Vats vats, Events events, Claims claims, Failures failures, Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.events = events;
+        this.claims = claims;
         this.failures = failures;
         this.protocol = protocol;
         calls = store.table(Space.OPEN_CALLS, Call::writeFields, Call::readFields);
@@ -47,26 +50,52 @@ public final class OpenCalls {
         calls.add(session.id, id, call);
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
-        if (session.openCalls++ == session.deliveredCalls && hasRoom(session)) {
-            deliver(session, id);
+        if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls
+                && !session.isGoingBack()
+                && hasRoom(session)) {
+            takeNext(session, id);
+        }
+    }
+
+    /** Forgets what an incarnation that has ended was given. */
+    void restart(Session session, long[] published) {
+        claims.reset(session, published);
+        session.lastDelivered = Names.NONE;
+        session.deliveredCalls = 0;
+        session.deliveredBytes = 0;
+        session.passedOverCalls = 0;
+        session.goBackFrom = Names.NONE;
+    }
+
+    /** Lets the calls on an object that an earlier incarnation published go to this one. */
+    void claim(Session session, long object) {
+        if (claims.claim(session, object) && session.passedOverCalls > 0) {
+            claims.noteGiven(session, object, Names.NONE);
+            session.goBackFrom = 1;
         }
     }
 
     /** Whether some calls have not been given to this incarnation, and it has room for one. */
     boolean isBehind(Session session) {
-        return session.deliveredCalls < session.openCalls && hasRoom(session);
+        return (session.isGoingBack() || session.deliveredCalls + session.passedOverCalls < session.openCalls)
+                && hasRoom(session);
     }
 
     void catchUp(Session session) {
+        if (session.isGoingBack()) {
+            goBack(session);
+            return;
+        }
         for (long id : calls.minors(session.id, session.lastDelivered + 1, STEP_CALLS)) {
             if (hasRoom(session)) {
-                deliver(session, id);
+                takeNext(session, id);
             }
         }
     }
 
     boolean isDelivered(Session session, long id) {
-        return id <= session.lastDelivered && calls.peek(session.id, id) != null;
+        Call call = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
+        return call != null && !wasPassedOver(session, id, call);
     }
 
     void answer(Session session, long id, Outcome outcome) {
@@ -75,7 +104,9 @@ public final class OpenCalls {
             return;
         }
         session.openCalls--;
-        if (id <= session.lastDelivered) {
+        if (id <= session.lastDelivered && wasPassedOver(session, id, call)) {
+            session.passedOverCalls--;
+        } else if (id <= session.lastDelivered) {
             session.deliveredCalls--;
             session.deliveredBytes -= message(call).sizeBytes();
         }
@@ -101,16 +132,53 @@ public final class OpenCalls {
     }
 
     private boolean hasRoom(Session session) {
-        return session.hasIncarnation
-                && session.deliveredCalls < WINDOW_CALLS
+        if (!session.hasIncarnation) {
+            return session.hasClaims;
+        }
+        return session.deliveredCalls < WINDOW_CALLS
                 && session.deliveredBytes < WINDOW_BYTES
                 && events.hasRoom(session);
     }
 
-    private void deliver(Session session, long id) {
+    private void takeNext(Session session, long id) {
         Call call = Objects.requireNonNull(calls.peek(session.id, id));
-        Value message = message(call);
+        if (claims.isUnclaimed(session, call.target())) {
+            session.passedOverCalls++;
+        } else if (session.hasIncarnation) {
+            deliver(session, id, call);
+        } else {
+            answer(session, id, Errors.exporterEnded());
+        }
         session.lastDelivered = id;
+    }
+
+    private void goBack(Session session) {
+        long[] ids = calls.minors(session.id, session.goBackFrom, STEP_CALLS);
+        for (long id : ids) {
+            if (id <= session.lastDelivered && !hasRoom(session)) {
+                return;
+            }
+            Call call = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
+            if (call != null && claims.isOwed(session, call.target(), id)) {
+                claims.noteGiven(session, call.target(), id);
+                session.passedOverCalls--;
+                deliver(session, id, call);
+            }
+            session.goBackFrom = id + 1;
+        }
+        if (ids.length < STEP_CALLS || session.goBackFrom > session.lastDelivered) {
+            claims.forgetProgress(session);
+            session.goBackFrom = Names.NONE;
+        }
+    }
+
+    private boolean wasPassedOver(Session session, long id, Call call) {
+        return session.passedOverCalls > 0
+                && (claims.isUnclaimed(session, call.target()) || claims.isOwed(session, call.target(), id));
+    }
+
+    private void deliver(Session session, long id, Call call) {
+        Value message = message(call);
         session.deliveredCalls++;
         session.deliveredBytes += message.sizeBytes();
         events.give(

@@ -148,7 +148,13 @@ public final class Requests {
                 }
                 case Act.Keep(long name) -> keep(session, name);
                 case Act.Release release -> events.release(session, release);
-                case Act.Publish(String label, long object) -> rows.publish(session, label, object);
+                case Act.Publish(String label, long object) -> {
+                    // An object that loses its label waits for nobody any more.
+                    openCalls.claim(session, rows.labelled(session, label));
+                    openCalls.claim(session, object);
+                    rows.publish(session, label, object);
+                    sessions.wake(session);
+                }
                 case Act.Answer(long call, Outcome outcome) -> {
                     openCalls.answer(session, call, outcome);
                     sessions.wake(session);

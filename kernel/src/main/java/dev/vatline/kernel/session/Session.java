@@ -47,11 +47,20 @@ public final class Session {
 
     public long openCalls;
 
-    /** The open calls up to this one have been given to this incarnation. */
+    /** The open calls up to this one have been given to this incarnation, or passed over. */
     public long lastDelivered = Names.NONE;
 
     long deliveredCalls;
     long deliveredBytes;
+
+    /** Whether its {@link Claims} have been made. A session that format 1 or 2 saved has none until an incarnation ends. */
+    boolean hasClaims;
+
+    long unclaimedObjects;
+    long passedOverCalls;
+
+    /** Where the search for the calls that were passed over has got to, or none. */
+    long goBackFrom = Names.NONE;
 
     /** Whether it had a connection when that was last looked at. */
     public boolean wasConnected;
@@ -76,6 +85,10 @@ public final class Session {
         return offset < LEASE_SERIALS ? lease + offset : nextLease + offset - LEASE_SERIALS;
     }
 
+    boolean isGoingBack() {
+        return goBackFrom != Names.NONE;
+    }
+
     boolean isLeased(long serial) {
         return (serial >= lease && serial < lease + LEASE_SERIALS)
                 || (serial >= nextLease && serial < nextLease + LEASE_SERIALS);
@@ -96,8 +109,11 @@ public final class Session {
                 .name(lastDelivered)
                 .number(deliveredCalls);
         out.number(deliveredBytes).flag(wasConnected).number(alarmMillis).number(keptNames);
-        if (maker != Names.maker(id)) {
+        if (maker != Names.maker(id) || hasClaims) {
             out.number(maker);
+        }
+        if (hasClaims) {
+            out.number(unclaimedObjects).number(passedOverCalls).name(goBackFrom);
         }
     }
 
@@ -121,6 +137,12 @@ public final class Session {
         session.alarmMillis = in.number();
         session.keptNames = in.number();
         session.maker = in.remaining() > 0 ? in.count() : session.maker;
+        session.hasClaims = in.remaining() > 0;
+        if (session.hasClaims) {
+            session.unclaimedObjects = in.number();
+            session.passedOverCalls = in.number();
+            session.goBackFrom = in.name();
+        }
         return session;
     }
 }

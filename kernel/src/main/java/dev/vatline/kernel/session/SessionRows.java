@@ -13,6 +13,8 @@ public final class SessionRows {
     private static final byte LABEL = 1;
     static final byte ONCE = 2;
     static final byte REPEATED = 3;
+    static final byte UNCLAIMED = 4;
+    static final byte CLAIMED = 5;
 
     private final Heap heap;
 
@@ -24,9 +26,15 @@ public final class SessionRows {
         heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));
     }
 
-    List<Event> published(Session session) {
+    /** {@link Names#NONE} if nothing has the label. */
+    long labelled(Session session, String label) {
+        Value row = heap.row(session.id, key(LABEL, label));
+        return row == null ? Names.NONE : row.references()[0];
+    }
+
+    List<Event.Published> published(Session session) {
         return heap.rows(session.id, new byte[] {LABEL}, new byte[] {LABEL + 1}, Integer.MAX_VALUE, false).stream()
-                .<Event>map(row -> new Event.Published(
+                .map(row -> new Event.Published(
                         new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8),
                         row.value().references()[0]))
                 .toList();

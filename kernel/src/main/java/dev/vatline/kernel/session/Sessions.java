@@ -21,6 +21,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -271,6 +272,10 @@ public final class Sessions {
     }
 
     private void finish(Session session) {
+        finish(session, session.isLasting);
+    }
+
+    private void finish(Session session, boolean mayGoOn) {
         leases.takeBack(session);
         events.acknowledge(session, Long.MAX_VALUE);
         session.events = new Span();
@@ -278,14 +283,15 @@ public final class Sessions {
         session.hasIncarnation = false;
         session.savedRequest = 0;
         session.keptNames = 0;
-        session.lastDelivered = Names.NONE;
-        session.deliveredCalls = 0;
-        session.deliveredBytes = 0;
+        session.hasClaims = mayGoOn;
+        List<Event.Published> published = mayGoOn ? rows.published(session) : List.of();
+        openCalls.restart(
+                session, published.stream().mapToLong(Event.Published::object).toArray());
         wake(session);
     }
 
     private void end(Session session) {
-        finish(session);
+        finish(session, false);
         alarms.cancel(session.alarmMillis, session.id);
         if (isNamed(session)) {
             store.rowsToChange().delete(session.nameKey);

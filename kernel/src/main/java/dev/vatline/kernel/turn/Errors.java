@@ -28,6 +28,11 @@ public final class Errors {
         return unknown("VatEnded", "the client session ended after it was given the call, and before it answered");
     }
 
+    /** That process may have run the call before it could answer. */
+    public static Outcome.Failure exporterEnded() {
+        return unknown("NoSuchObject", "the process that exported this object has ended");
+    }
+
     public static Outcome.Failure waitsForItself() {
         return notRun("Cycle", "the call was waiting for its own result");
     }

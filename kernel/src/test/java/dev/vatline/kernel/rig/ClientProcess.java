@@ -117,7 +117,10 @@ final class ClientProcess extends ActingVoice {
         following = Math.max(0, following - 1);
         switch (event) {
             case Event.Lease _ -> {}
-            case Event.Published(String _, long object) -> published = Wording.ref(object);
+            case Event.Published(String label, long object) -> {
+                published = Wording.ref(object);
+                acts.add(new Act.Publish(label, object));
+            }
             case Event.Told told -> {
                 outcomes.put(Wording.ref(told.promise()), Wording.result(told.outcome()));
                 expect(told.outcome().references(), told.following());

@@ -166,4 +166,22 @@ class ObjectsTest extends ClientTestBase {
         client.await(clientsDesk.listen(second));
         assertThat(operator.await(desk.announce(0))).isEqualTo(2);
     }
+
+    @Test
+    void aStageCanCompleteInsideABlockOfCalls() {
+        Client caller = world.client("east");
+        Desk echoing = desk(caller, "echoing", WEST);
+        var stage = new CompletableFuture<Long>();
+        Promise<Long> unrelated = echoing.echo(caller.promise(stage));
+
+        Promise<Long> echoed =
+                caller.together(() -> echoing.echo(caller.promise(CompletableFuture.completedFuture(7L))));
+        assertThatThrownBy(() -> caller.together(() -> {
+                    stage.complete(8L);
+                    throw new IllegalStateException("no");
+                }))
+                .hasMessage("no");
+
+        assertThat(List.of(caller.await(echoed), caller.await(unrelated))).containsExactly(7L, 8L);
+    }
 }

@@ -1,0 +1,68 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.wire.Value;
+import java.nio.ByteBuffer;
+
+/**
+ * Which of the objects that earlier incarnations published the present one has taken up. Calls on the others are passed over.
+ * Once one is claimed, it has a row that says how far its calls have been given, until none of those is left.
+ */
+public final class Claims {
+    private final Heap heap;
+
+    public Claims(Heap heap) {
+        this.heap = heap;
+    }
+
+    /** Starts again, at the end of an incarnation. */
+    void reset(Session session, long[] published) {
+        forgetProgress(session);
+        for (long object : published) {
+            if (!isUnclaimed(session, object)) {
+                heap.put(session.id, session.id, key(SessionRows.UNCLAIMED, object), Value.EMPTY);
+                session.unclaimedObjects++;
+            }
+        }
+    }
+
+    boolean isUnclaimed(Session session, long object) {
+        return session.unclaimedObjects > 0 && heap.row(session.id, key(SessionRows.UNCLAIMED, object)) != null;
+    }
+
+    /** Returns whether it was unclaimed. */
+    boolean claim(Session session, long object) {
+        boolean wasUnclaimed = isUnclaimed(session, object);
+        if (wasUnclaimed) {
+            heap.put(session.id, session.id, key(SessionRows.UNCLAIMED, object), null);
+            session.unclaimedObjects--;
+        }
+        return wasUnclaimed;
+    }
+
+    /** Whether a call on a claimed object was passed over, and has not been given since. */
+    boolean isOwed(Session session, long object, long call) {
+        Value row = session.isGoingBack() ? heap.row(session.id, key(SessionRows.CLAIMED, object)) : null;
+        return row != null && call > Decoder.whole(row.bytes(), Decoder::name);
+    }
+
+    void noteGiven(Session session, long object, long upToCall) {
+        Value row = new Value(new Encoder().name(upToCall).finish(), Value.EMPTY.references());
+        heap.put(session.id, session.id, key(SessionRows.CLAIMED, object), row);
+    }
+
+    void forgetProgress(Session session) {
+        if (session.isGoingBack()) {
+            byte[] from = {SessionRows.CLAIMED};
+            byte[] to = {SessionRows.CLAIMED + 1};
+            heap.rows(session.id, from, to, Integer.MAX_VALUE, false)
+                    .forEach(row -> heap.put(session.id, session.id, row.key(), null));
+        }
+    }
+
+    private static byte[] key(byte kind, long object) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(object).array();
+    }
+}
