@@ -11,9 +11,11 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call cannot check a promise that it is given, so a value of the wrong type must not stop its object. */
 class WrongPromiseTest {
@@ -79,6 +81,15 @@ class WrongPromiseTest {
         assertThat(client.await(till.describeLater(promiseOf(List.of(1, "two"))), Duration.ofSeconds(5)))
                 .isEqualTo("WrongType");
         assertThat(client.await(till.describeLater(promiseOf(List.of(1, 2))))).isEqualTo("[1, 2]");
+    }
+
+    @Test
+    @ExpectedToFail("on the class path another version may have meant it, so the step is parked")
+    void aNumberThatIsTooLargeFailsOnlyItsOwnCall() {
+        var _ = till.addLater(promiseOf(BigInteger.TEN.pow(30)));
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(world.census().parkedTurns()).isZero();
     }
 
     @SuppressWarnings("unchecked") // As a caller with no types would.
