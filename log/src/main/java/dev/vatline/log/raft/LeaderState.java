@@ -234,12 +234,15 @@ public final class LeaderState {
     }
 
     /**
-     * A voter is not sent its own removal before that commits. It could then have the best log and yet be unable to
-     * stand.
+     * A voter is not sent its own removal before a majority has that. It could then have the best log and yet be unable to
+     * stand. It need not wait for the commit, which may need its copy in another region.
      */
     private void refreshFollowers() {
         TreeSet<Integer> replicas = new TreeSet<>(guests);
-        replicas.removeAll(log.membersAt(commitIndex).voters());
+        if (log.members().majorityIndex(this::syncedIndexOf)
+                < Math.max(firstIndex, log.members().index())) {
+            replicas.removeAll(log.membersAt(commitIndex).voters());
+        }
         replicas.addAll(log.members().all());
         replicas.remove(self);
         List<FollowerProgress> next = new ArrayList<>();

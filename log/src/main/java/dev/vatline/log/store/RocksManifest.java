@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A database's list of tables, without its last record. If the sync of a record fails, RocksDB deletes the tables that it
  * adds, but the record may stay readable. With its last byte cut off it is a torn write, which RocksDB ignores as a whole.
- * RocksDB's own best-efforts recovery will not do, since it may keep some of the tables of one write.
  */
 record RocksManifest(RealDisk folder, String name, byte[] shortened) {
     private static final String CURRENT = "CURRENT";

@@ -96,6 +96,24 @@ final class SurvivorsTest {
         group.awaitHealth();
     }
 
+    /** The removal of one voter elsewhere cannot commit, since the other has just died. So the first must be fed again. */
+    @Test
+    void aVoterThatReturnsIsTheCopyElsewhereForItsOwnRemoval() {
+        group = new Group(1, 4, 4, LogTuning.TINY);
+        group.regions = List.of("east", "east", "west", "south");
+        group.machines.forEach(Machine::start);
+        group.awaitHealth();
+        group.isolate(3);
+        group.run(2500);
+        long lastIndex = group.machine(0).status().lastIndex();
+        group.stepUntil("the removal", () -> group.machine(0).status().lastIndex() > lastIndex);
+        group.machine(2).destroy();
+        group.run(2000);
+        group.blocked.clear();
+
+        group.commit(1);
+    }
+
     /** It led a term that the others have forgotten, or never heard of. Its entries must not pass for theirs. */
     @Test
     void aLeaderThatReturnsAfterAnOverrideIsNotTakenToMatch() {
