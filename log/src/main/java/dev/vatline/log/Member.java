@@ -275,7 +275,11 @@ final class Member {
     void override() {
         floor.override();
         rollCall.restart();
-        raft.skipTo(pledge().afterOverride().term());
+        skipTerms(0);
+    }
+
+    void skipTerms(int after) {
+        raft.skipTo(Pledge.termAfterOverride(Math.max(after, raft.term())));
         advance();
     }
 

@@ -186,6 +186,13 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void skipTerms(int after) {
+        if (phase instanceof Serving(Member member)) {
+            scope.run(() -> member.skipTerms(after));
+        }
+    }
+
+    @Override
     public boolean overrideGate() {
         if (phase instanceof Waiting waiting && !waiting.isBeyondRepair()) {
             LOGGER.warn(

@@ -4,6 +4,7 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
@@ -133,6 +134,17 @@ public interface Replica {
 
     /** If it leads, ends that leadership and stands for the next term at once. It must not be called from a listener. */
     void standAgain();
+
+    /**
+     * Goes on to a term that is {@linkplain #isOverrideBetween an override away} from its own and from this one, which ends
+     * any leadership. It must not be called from a listener.
+     */
+    void skipTerms(int after);
+
+    /** Whether only an override can have come between two terms of a group. */
+    static boolean isOverrideBetween(int earlier, int later) {
+        return Pledge.isOverrideBetween(earlier, later);
+    }
 
     /**
      * Stops waiting at the gate, and goes on with what the members that answer still have. <b>Commits are lost</b> if

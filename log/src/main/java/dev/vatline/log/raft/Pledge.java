@@ -27,11 +27,15 @@ public record Pledge(int term, int vote, boolean isImpaired) {
      * others of the same term and index. Term zero stays, since it shows that a group is new.
      */
     public Pledge afterOverride() {
-        return term == 0 ? this : new Pledge(term + UNHEARD_TERMS, -1, isImpaired);
+        return term == 0 ? this : new Pledge(termAfterOverride(term), -1, isImpaired);
+    }
+
+    public static int termAfterOverride(int term) {
+        return term == 0 ? 0 : term + UNHEARD_TERMS;
     }
 
     /** Whether only an override can have come between two terms. */
-    static boolean isOverrideBetween(int earlier, int later) {
+    public static boolean isOverrideBetween(int earlier, int later) {
         return later - earlier > UNHEARD_TERMS / 2;
     }
 

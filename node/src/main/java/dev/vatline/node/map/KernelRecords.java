@@ -42,10 +42,9 @@ final class KernelRecords {
         for (Progress report : reports) {
             begun.set(report.kernel());
             Progress last = progress(report.kernel());
-            boolean isFurther = last == null || report.index() > last.index();
+            boolean isFurther = last == null || report.isFurtherThan(last);
             boolean counts = switch (report.kind()) {
                 case COMMITTED, ECHOED -> isFurther;
-                case OVERRIDDEN -> true;
                 case BEGUN, LOST -> false;
             };
             if (counts) {

@@ -3,6 +3,7 @@ package dev.vatline.node.peer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.log.Replica;
 
 /** How far a kernel's log had committed, as its leader in one term told the keepers. */
 public record Progress(int kernel, Kind kind, int term, long index) {
@@ -11,12 +12,16 @@ public record Progress(int kernel, Kind kind, int term, long index) {
         /** The kernel has begun, or is about to. Its log has not been compared with what the keepers remember. */
         BEGUN,
         COMMITTED,
-        /** An operator has given up any commits beyond these. */
-        OVERRIDDEN,
         /** It has lost history, and refuses to serve. */
         LOST,
         /** Not from its leader: a node repeats what the only keeper once told it of a kernel on that keeper's own disk. */
         ECHOED
+    }
+
+    /** An override may have given up any commit, so whatever follows one is further than all that came before it. */
+    public boolean isFurtherThan(Progress other) {
+        return Replica.isOverrideBetween(other.term, term)
+                || (index > other.index && !Replica.isOverrideBetween(term, other.term));
     }
 
     public Progress as(Kind other) {

@@ -6,6 +6,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.peer.Progress;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +18,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader that has been replaced sees the same signs. So it stands again, and believes them only if it wins the very next
  * term. It then puts the refusal in the kernel's own rows, where every later leader finds it. Otherwise the kernel could run
  * on, past the point where anyone can tell.
+ *
+ * <p>An override leaves a gap in the group's terms. What the keepers or a refusal say of the terms before it no longer counts,
+ * whichever replica leads, and however late the keepers hear of it.
  */
 final class HistoryCheck {
     private static final String AWAITS_MAP = "it waits for the map's leader to say how far it had come";
+    private static final String AWAITS_TERM = "it waits for an election after an override";
     private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};
 
-    /** For how many ticks with a leader an override stands. That leader has told the keepers long before. */
-    private static final int OVERRIDE_TICKS = 60;
+    /** An override that has brought no leader lapses, a little later than the gate's. */
+    private static final int OVERRIDE_TICKS = 65;
 
-    /** @param isSeenByPeer then the kernel's links are out of step, which no override can mend */
-    private record Loss(String evidence, boolean isSeenByPeer) {
+    /**
+     * @param isSeenByPeer then the kernel's links are out of step, which no override can mend
+     * @param term the last that an override must leave behind
+     */
+    private record Loss(String evidence, boolean isSeenByPeer, int term) {
         String describe() {
             return "it has lost history, so its disks are old or empty (" + evidence
                     + "). Stop its nodes and restore their latest data folders. If there are none, "
@@ -44,6 +52,7 @@ final class HistoryCheck {
     private int term;
     private long firstIndex;
     private int overriddenTicks;
+    private int overriddenTerm;
 
     HistoryCheck(int kernel, KernelPasts pasts) {
         this.kernel = kernel;
@@ -51,7 +60,16 @@ final class HistoryCheck {
     }
 
     static boolean isWait(String problem) {
-        return problem.equals(AWAITS_MAP);
+        return problem.equals(AWAITS_MAP) || needsNewTerm(problem);
+    }
+
+    /** Whether the group must skip the terms after {@link #overriddenTerm}. */
+    static boolean needsNewTerm(String problem) {
+        return problem.equals(AWAITS_TERM);
+    }
+
+    int overriddenTerm() {
+        return overriddenTerm;
     }
 
     /** A leadership has begun, and its first entry has committed. */
@@ -64,18 +82,24 @@ final class HistoryCheck {
     String objection(Leadership leadership, long commitIndex, long nowMillis) {
         Rows rows = leadership.rows();
         byte[] row = rows.get(REFUSAL_ROW);
-        Loss saved = row == null ? null : Decoder.whole(row, in -> new Loss(in.text(), in.flag()));
-        Loss loss = saved != null
+        Loss saved = row == null ? null : Decoder.whole(row, in -> new Loss(in.text(), in.flag(), in.count()));
+        Loss loss = saved != null && (saved.isSeenByPeer || !Replica.isOverrideBetween(saved.term, term))
                 ? saved
                 : term == suspectedTerm + 1 && suspected != null ? suspected : behindKeepers(commitIndex);
-        refusal = loss == null || (overriddenTicks > 0 && !loss.isSeenByPeer) ? null : loss;
         suspected = null;
-        if (refusal != null && saved == null) {
+        if (overriddenTicks > 0
+                && (loss == null ? !Replica.isOverrideBetween(overriddenTerm, term) : !loss.isSeenByPeer)) {
+            overriddenTerm = loss == null ? term : loss.term;
+            return AWAITS_TERM;
+        }
+        refusal = loss;
+        if (refusal != null && !refusal.equals(saved)) {
             rows.put(
                     REFUSAL_ROW,
                     new Encoder()
                             .text(refusal.evidence)
                             .flag(refusal.isSeenByPeer)
+                            .number(refusal.term)
                             .finish());
             leadership.commit(() -> {});
         } else if (refusal == null && saved != null) {
@@ -87,13 +111,13 @@ final class HistoryCheck {
             return refusal.describe();
         }
         // Nothing is confirmed before the keepers know that there is something to lose.
-        boolean isUnrecorded = !pasts.hasBegun(kernel) && Restored.isBlank(rows);
-        return overriddenTicks == 0 && (isUnrecorded || pasts.isAwaited(nowMillis)) ? AWAITS_MAP : "";
+        boolean isUnrecorded = !pasts.hasBegun(kernel) && Restored.isBlank(rows) && !Replica.isOverrideBetween(0, term);
+        return isUnrecorded || pasts.isAwaited(nowMillis) ? AWAITS_MAP : "";
     }
 
     /** Compares a kernel that is serving with the keepers' word. If this returns true, it must stop and stand again. */
     boolean isDoubtful(long commitIndex) {
-        Loss loss = overriddenTicks > 0 ? null : behindKeepers(commitIndex);
+        Loss loss = behindKeepers(commitIndex);
         if (loss == null) {
             report(commitIndex);
         } else {
@@ -104,16 +128,21 @@ final class HistoryCheck {
 
     /** A peer remembers more than the kernel, which must now stand again. */
     void contradicted(String evidence) {
-        suspect(new Loss(evidence, true));
+        suspect(new Loss(evidence, true, term));
     }
 
-    /** An operator accepts the loss of commits. Returns whether that ends a refusal. */
-    boolean override() {
-        overriddenTicks = OVERRIDE_TICKS;
+    /** Whether it refuses for a reason that an override ends. */
+    boolean mayBeOverridden() {
         return refusal != null && !refusal.isSeenByPeer;
     }
 
-    /** Once a second, while the group has a leader. */
+    /** An operator accepts the loss of commits. The replica was in this term. */
+    void override(int ofTerm) {
+        overriddenTicks = OVERRIDE_TICKS;
+        overriddenTerm = ofTerm;
+    }
+
+    /** Once a second. */
     void tick() {
         overriddenTicks = Math.max(0, overriddenTicks - 1);
     }
@@ -131,6 +160,7 @@ final class HistoryCheck {
     private @Nullable Loss behindKeepers(long commitIndex) {
         Progress known = pasts.remembered(kernel);
         if (known == null
+                || Replica.isOverrideBetween(known.term(), term)
                 || (known.term() == term
                         ? known.index() <= commitIndex
                         : known.term() < term && known.index() < firstIndex)) {
@@ -139,15 +169,14 @@ final class HistoryCheck {
         return new Loss(
                 "the map remembers entry %d in term %d, and term %d began at entry %d"
                         .formatted(known.index(), known.term(), term, firstIndex),
-                false);
+                false,
+                Math.max(term, known.term()));
     }
 
     private void report(long commitIndex) {
         Progress.Kind kind = pasts.isHeard() ? Progress.Kind.COMMITTED : Progress.Kind.BEGUN;
         if (refusal != null) {
             kind = Progress.Kind.LOST;
-        } else if (overriddenTicks > 0) {
-            kind = Progress.Kind.OVERRIDDEN;
         }
         pasts.report(new Progress(kernel, kind, term, commitIndex));
     }

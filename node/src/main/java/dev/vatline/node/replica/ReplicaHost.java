@@ -218,14 +218,16 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     public boolean overrideGate() {
-        boolean wasRefusing = history.override();
-        if (wasRefusing || HistoryCheck.isWait(problem)) {
+        int termBefore = replica.term();
+        if (history.mayBeOverridden() || HistoryCheck.isWait(problem)) {
+            history.override(termBefore);
             LOG.warn("An operator let {} go on with the history that it has", Charter.show(group));
             serveIfSound();
             return true;
         }
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
+            history.override(termBefore);
             LOG.warn("An operator let {} go on without the replicas that do not answer", Charter.show(group));
         }
         return wasWaiting;
@@ -256,9 +258,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         capture.tick();
         forbidSecondFounding();
         replica.setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
-        if (replica.leader() != Replica.NOBODY) {
-            history.tick();
-        }
+        history.tick();
         checkHistory();
         Charter charter = node.charter();
         Seat seat = charter.seat(group);
@@ -357,7 +357,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             } else if (group != Charter.KEEPERS && problem.isEmpty()) {
                 problem = history.objection(granted, replica.status().commitIndex(), loop.steadyMillis());
             }
-            if (HistoryCheck.isWait(problem)) {
+            if (HistoryCheck.needsNewTerm(problem)) {
+                whileLeading(() -> replica.skipTerms(history.overriddenTerm()));
+            } else if (HistoryCheck.isWait(problem)) {
                 LOG.debug("Not serving {} yet: {}", Charter.show(group), problem);
             } else if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
@@ -403,10 +405,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     private void standAgain() {
         stopServing();
-        Leadership spoiled = leadership;
+        whileLeading(replica::standAgain);
+    }
+
+    /** Runs a task outside the replica's own calls, unless this leadership has ended by then. */
+    private void whileLeading(Runnable task) {
+        Leadership current = leadership;
         loop.execute(() -> {
-            if (spoiled != null && spoiled.equals(leadership)) {
-                replica.standAgain();
+            if (current != null && current.equals(leadership)) {
+                task.run();
             }
         });
     }
