@@ -1,7 +1,9 @@
 package dev.vatline.runtime.program;
 
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
+import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
@@ -21,10 +23,12 @@ import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,9 +40,17 @@ final class CodeReach {
     /** The fingerprint of a constructor that stores what it is given. */
     private static final String PLAIN = "plain";
 
-    private record Method(String owner, String name, String descriptor) {}
+    private static final String DURABLE = SourceLines.nameOf(Durable.class);
+
+    /** The statement that initializes a static field counts as one: it has the field's name in place of a descriptor. */
+    private record Method(String owner, String name, String descriptor) {
+        boolean isConstant() {
+            return name.equals(CLASS_INIT_NAME);
+        }
+    }
 
     private final Map<String, ClassModel> classes;
+    private final Map<String, List<String>> ancestries = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
         this.classes = classes;
@@ -67,15 +79,17 @@ final class CodeReach {
         List<String> lineage = lineage(SourceLines.nameOf(type));
         Set<Method> crossed = new LinkedHashSet<>();
         for (String level : lineage) {
-            for (Method own : reach(methodsOf(level, INIT_NAME::equals), lineage, next -> next.owner.equals(level))) {
+            for (Method own : reach(
+                    methodsOf(level, INIT_NAME::equals),
+                    lineage,
+                    next -> next.owner.equals(level) && !next.isConstant())) {
                 callees(own, lineage).filter(next -> !next.owner.equals(level)).forEach(crossed::add);
             }
         }
-        Predicate<Method> isNoDurableConstructor =
-                next -> !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
+        Predicate<Method> isFollowed =
+                next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
         Set<String> fields = new HashSet<>();
-        for (Method method :
-                reach(crossed.stream().filter(isNoDurableConstructor).toList(), lineage, isNoDurableConstructor)) {
+        for (Method method : reach(crossed.stream().filter(isFollowed).toList(), lineage, isFollowed)) {
             for (Instruction instruction : instructions(method)) {
                 if (instruction instanceof FieldInstruction access
                         && lineage.contains(access.owner().asInternalName())
@@ -121,21 +135,32 @@ final class CodeReach {
     private String describe(Instruction instruction) {
         return switch (instruction) {
             case ConstantInstruction constant -> "=" + constant.constantValue();
-            case InvokeInstruction call -> outside(call.owner(), call.name().stringValue());
+            case InvokeInstruction call ->
+                outside(call.owner().asInternalName(), call.name().stringValue());
             case FieldInstruction access ->
-                outside(access.owner(), access.name().stringValue());
+                outside(access.owner().asInternalName(), access.name().stringValue());
             case InvokeDynamicInstruction dynamic ->
-                dynamic.bootstrapArgs().stream()
-                        .filter(String.class::isInstance)
-                        .map(ConstantDesc::toString)
-                        .collect(Collectors.joining());
+                dynamic.bootstrapArgs().stream().map(this::describeArgument).collect(Collectors.joining());
             case LoadInstruction load -> "load" + load.slot();
             default -> instruction.opcode().name();
         };
     }
 
-    private String outside(ClassEntry owner, String member) {
-        return classes.containsKey(owner.asInternalName()) ? "own" : owner.asInternalName() + "." + member;
+    private String describeArgument(ConstantDesc argument) {
+        return switch (argument) {
+            case String text -> text;
+            case DirectMethodHandleDesc method -> outside(ownerOf(method), method.methodName());
+            default -> "";
+        };
+    }
+
+    private String outside(String owner, String member) {
+        return classes.containsKey(owner) ? "own" : owner + "." + member;
+    }
+
+    private static String ownerOf(DirectMethodHandleDesc method) {
+        String descriptor = method.owner().descriptorString();
+        return descriptor.substring(1, descriptor.length() - 1);
     }
 
     private List<Method> reach(List<Method> roots, List<String> lineage, Predicate<Method> follows) {
@@ -147,32 +172,68 @@ final class CodeReach {
         return reached;
     }
 
-    /** @param lineage a virtual call to one of these classes goes to the first that has the method */
+    /** @param lineage of the object that is being constructed, if any */
     private Stream<Method> callees(Method caller, List<String> lineage) {
         List<Method> called = new ArrayList<>();
         for (Instruction instruction : instructions(caller)) {
             if (instruction instanceof InvokeInstruction call) {
-                String owner = call.owner().asInternalName();
-                boolean isOverridable = call.opcode() == Opcode.INVOKEVIRTUAL && lineage.contains(owner);
-                resolve(
-                                isOverridable ? lineage : lineage(owner),
-                                call.name().stringValue(),
-                                call.type().stringValue())
-                        .ifPresent(called::add);
+                receivers(call, caller, lineage)
+                        .forEach(owners -> resolve(
+                                        owners,
+                                        call.name().stringValue(),
+                                        call.type().stringValue())
+                                .ifPresent(called::add));
+            } else if (instruction instanceof FieldInstruction access && access.opcode() == Opcode.GETSTATIC) {
+                ancestry(access.owner().asInternalName())
+                        .forEach(owner -> called.add(
+                                new Method(owner, CLASS_INIT_NAME, access.name().stringValue())));
             } else if (instruction instanceof InvokeDynamicInstruction lambda) {
                 for (ConstantDesc argument : lambda.bootstrapArgs()) {
                     if (argument instanceof DirectMethodHandleDesc body) {
-                        String owner = body.owner().descriptorString();
-                        resolve(
-                                        lineage(owner.substring(1, owner.length() - 1)),
-                                        body.methodName(),
-                                        body.lookupDescriptor())
+                        resolve(ancestry(ownerOf(body)), body.methodName(), body.lookupDescriptor())
                                 .ifPresent(called::add);
                     }
                 }
             }
         }
         return called.stream();
+    }
+
+    /** Where to look for a call's method, for each class that could receive it. A reference's call is only a message. */
+    private Stream<List<String>> receivers(InvokeInstruction call, Method caller, List<String> lineage) {
+        String owner = call.owner().asInternalName();
+        boolean isInterface = call.opcode() == Opcode.INVOKEINTERFACE;
+        if (!classes.containsKey(owner) || !(isInterface || call.opcode() == Opcode.INVOKEVIRTUAL)) {
+            return Stream.of(ancestry(owner));
+        }
+        List<String> own = lineage.isEmpty() ? lineage : ancestry(lineage.getFirst());
+        boolean isOnItself = own.contains(owner)
+                && (!isInterface || (own.contains(caller.owner) && !lineage.contains(caller.owner)));
+        Stream<List<String>> others = classes.keySet().stream()
+                .filter(name -> ancestry(name).contains(owner) && !isDurable(name))
+                .map(this::ancestry);
+        return Stream.concat(Stream.of(isOnItself ? own : ancestry(owner)), others);
+    }
+
+    private boolean isDurable(String name) {
+        return Objects.requireNonNull(classes.get(lineage(name).getLast()))
+                .superclass()
+                .filter(parent -> parent.name().equalsString(DURABLE))
+                .isPresent();
+    }
+
+    /** Its {@link #lineage}, and then the program's interfaces that it has. */
+    private List<String> ancestry(String name) {
+        return ancestries.computeIfAbsent(name, _ -> {
+            List<String> all = lineage(name);
+            for (int i = 0; i < all.size(); i++) {
+                Objects.requireNonNull(classes.get(all.get(i))).interfaces().stream()
+                        .map(ClassEntry::asInternalName)
+                        .filter(type -> classes.containsKey(type) && !all.contains(type))
+                        .forEach(all::add);
+            }
+            return all;
+        });
     }
 
     private Optional<Method> resolve(List<String> owners, String name, String descriptor) {
@@ -216,7 +277,24 @@ final class CodeReach {
     }
 
     private List<Instruction> instructions(Method method) {
-        return modelOf(method).flatMap(MethodModel::code).stream()
+        if (!method.isConstant()) {
+            return instructions(modelOf(method));
+        }
+        List<Instruction> all = instructions(modelOf(new Method(method.owner, CLASS_INIT_NAME, "()V")));
+        int start = 0;
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i) instanceof FieldInstruction access && access.opcode() == Opcode.PUTSTATIC) {
+                if (access.name().equalsString(method.descriptor)) {
+                    return all.subList(start, i);
+                }
+                start = i + 1;
+            }
+        }
+        return List.of();
+    }
+
+    private static List<Instruction> instructions(Optional<MethodModel> method) {
+        return method.flatMap(MethodModel::code).stream()
                 .flatMap(code -> code.elementStream())
                 .filter(Instruction.class::isInstance)
                 .map(Instruction.class::cast)

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.runtime.Jars;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table's rows are found only while its keys are made as they were. */
 class KeyChangesTest {
@@ -47,6 +50,34 @@ class KeyChangesTest {
                 .isEmpty();
         assertThat(tidy.upgrade(version("long added;" + calling.formatted("toUpperCase"))))
                 .hasSize(1);
+    }
+
+    /** Each row has what stands beside the key, how its constructor makes its text, and a word in those that changes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            static final java.util.regex.Pattern GAP = java.util.regex.Pattern.compile("_"); | GAP.matcher(text).replaceAll("") | "_" | "[_-]"
+            static final String ONE = String.valueOf(1), GAP = ONE + ONE;                    | text.replace(GAP, "")            | (1) | (2)
+            ''                                                                               | Optional.of(text).map(String::strip).get() | strip | toUpperCase
+            interface Rule { String of(String s); } static class Tidy implements Rule { public String of(String s) { return s.strip(); } } | ((Rule) new Tidy()).of(text) | strip | toUpperCase
+            """)
+    void soIsOneInAConstantAReferenceOrAnImplementation(String beside, String made, String before, String after) {
+        String key = beside + " record Iban(String text) { Iban { text = " + made + "; } }";
+        Versions tidy = new Versions(version(key));
+        String unrelated = "static final List<Long> OTHER = List.of(7L); ";
+        assertThat(tidy.upgrade(version(unrelated + key))).isEmpty();
+        assertThat(tidy.upgrade(version(unrelated + key.replace(before, after))))
+                .singleElement()
+                .asString()
+                .contains("has changed");
+    }
+
+    @Test
+    @ExpectedToFail("a constructor that stores the very array that it was given counts as one that only checks")
+    void soIsAChangeToAnArrayInPlace() {
+        String key = "record Tag(byte[] bytes) { Tag { %s } } Table<Tag, Long> t = table();";
+        Versions tags = new Versions(source(key.formatted(""), "", "0"));
+        assertThat(tags.upgrade(source(key.formatted("Arrays.sort(bytes);"), "", "0")))
+                .isNotEmpty();
     }
 
     @Test

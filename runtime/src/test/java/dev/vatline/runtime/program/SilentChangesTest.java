@@ -88,6 +88,8 @@ class SilentChangesTest {
     @CsvSource(delimiter = '|', textBlock = """
             abstract class B extends Durable<Void> { B() { setUp(); } abstract void setUp(); } | B             | void setUp() {} | long n; void setUp() { n = 1; }
             ''                                                                                 | Durable<Void> | ''              | long n; A() { D.apply(this); } static class D { static void apply(A a) { a.n = 1; } }
+            interface S { void set(A a); }                                                     | Durable<Void> | ''              | long n; A() { S s = new D(); s.set(this); } static class D implements S { public void set(A a) { a.n = 1; } }
+            interface S { void setUp(); default void start() { setUp(); } } abstract class B extends Durable<Void> implements S { B() { start(); } } | B | public void setUp() {} | long n; public void setUp() { n = 1; }
             """)
     void aNewFieldThatOtherCodeSetsDuringConstructionIsRefused(
             String others, String parent, String before, String after) {
@@ -96,6 +98,14 @@ class SilentChangesTest {
                 .singleElement()
                 .asString()
                 .contains("n is new, and the constructor sets");
+    }
+
+    @Test
+    void aMessageThatAConstructorSendsIsNoPartOfConstruction() {
+        String sending = "A() { export(I.class, this).run(\"go\"); }";
+        Versions app = new Versions(source(sending, "", "0"));
+        assertThat(app.upgrade(source(sending + " long n;", "case 'go' -> n++;", "n")))
+                .isEmpty();
     }
 
     @ParameterizedTest
