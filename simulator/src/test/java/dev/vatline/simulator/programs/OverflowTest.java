@@ -145,7 +145,7 @@ class OverflowTest {
         Blueprint blueprint = Blueprint.of(DiverVat.class);
         if (isDeployed) {
             client.await(
-                    client.frontDesk().deploy("deep", ShopJars.jar("deep"), FrontDesk.Intent.DEPLOY, Optional.empty()));
+                    client.frontDesk().deploy("deep", ShopJars.jar(DiverVat.class), FrontDesk.Intent.DEPLOY, Optional.empty()));
             blueprint = blueprint.fromProgram("deep");
         }
         try {
