@@ -10,7 +10,7 @@ may be an instant. There are two kinds of doubt:
 - The wall clock has jumped ahead since the last round. One peer that has not jumped ends the doubt. A lone node believes a jump that has lasted 30 s, or as long as it is.
 - The leader is new. A virtual machine whose clocks both stood still has seen no jump, but it has been deposed.
 
-If no majority is found, a node follows a peer whose agreed time is later, since elapsed time can stop but not run fast.
+If no majority is found, and [no peer bears out its own time](bug-one-regions-clocks-moved-another.md), a node follows a peer whose agreed time is later, since elapsed time can stop but not run fast.
 
 **Cost.** A new leader's first turn waits for a round trip to its nearest peer, or for up to four seconds if none answers. A lone node takes no turn for up to 30 s after a sleep.
 

@@ -60,4 +60,14 @@ and not a problem, because an operator can do nothing about it, and a rolling re
 
 ## Left open
 
-A machine whose steady clock stops too, such as a suspended VM, is behind until its next round, which is ten seconds at most.
+A machine whose steady clock stops too, such as a suspended VM, is behind until its next round, which is ten seconds at most. That matters only if it is not replaced as leader.
+And a single replica that starts alone goes by its own clock. Both can fire timers early, and `ClocksTest` shows each. These cures were weighed by argument, and none was built:
+
+| Cure | Why not |
+|---|---|
+| Compare clocks at each new connection | An idle connection outlasts a suspension, so there may be none. With its peers down, a single replica would stop for three seconds at each. |
+| Put off the timers that were set just before a step | Those for an instant would be late by the whole step, and would fall behind timers with later times. |
+| A lone starter holds the timers that its outage has passed | Two hours off with a right clock, and a minute off with a clock two hours fast, look the same to it. Timers would wait for a peer that may never return. |
+| The same, only after a long outage | A smaller error still fires them. An idle kernel's stored time is old, so it does not know how long it was down. |
+
+A time in every packet would cure the suspension for calls from other kernels, but not for those from clients, whose clocks are not trusted.

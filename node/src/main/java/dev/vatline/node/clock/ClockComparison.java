@@ -230,10 +230,14 @@ public final class ClockComparison {
         return reading != null && reading.leastMillis() - time.offsetMillis() <= ClusterTime.TOLERANCE_MILLIS;
     }
 
-    /** Elapsed time can stand still, but not run fast. So of two times that majorities have stood behind, the later is right. */
+    /**
+     * Elapsed time can stand still, but not run fast. So a node that no peer bears out follows a later time that a majority has
+     * stood behind. If one does, that majority may be another region's wrong clocks.
+     */
     private void catchUpIf(boolean isUndecided, Round ended) {
+        boolean mayHaveSlept = isUndecided && ended.answers.keySet().stream().noneMatch(peer -> bearsOut(ended, peer));
         for (ClockReading agreed : ended.agreedTimes.values()) {
-            if (isUndecided && !isNotAhead(agreed)) {
+            if (mayHaveSlept && !isNotAhead(agreed)) {
                 set(agreed.choose(ownMillis), Basis.AGREED);
             }
         }

@@ -100,6 +100,20 @@ class ClocksTest {
         assertThat(health().problems()).hasSize(2);
     }
 
+    /** The map's keepers compare clocks across regions. Here a wrong one answers first, and one of the right ones is dead. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aRegionWhoseClocksAllJumpMovesNoOtherRegionsTime(int regions) {
+        start(regions == 2 ? World.plan().regions("east", "west") : World.plan());
+        world.node("east-2").crash();
+        world.network().setDelay(world.node("east-1").host(), world.node("east-0").host(), Duration.ofMillis(100));
+        world.nodesIn("west").forEach(node -> node.setClockError(TWO_DAYS));
+        world.run(Duration.ofSeconds(40));
+
+        assertThat(notes()).containsExactly("paid");
+        assertThat(health().notices()).noneMatch(notice -> notice.matches("kernel [012] has a time that is .*"));
+    }
+
     @Test
     void aJumpOfMostClocksIsFollowed() {
         start(threeNodes());
