@@ -119,7 +119,8 @@ public final class GraphScan {
                     MERGE,
                     AWAITED_KERNELS,
                     EARLY_ALARMS,
-                    TIED_ALARMS -> List.of();
+                    TIED_ALARMS,
+                    VATS_AHEAD -> List.of();
         };
     }
 

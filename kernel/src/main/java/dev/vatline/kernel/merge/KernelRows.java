@@ -53,6 +53,7 @@ public final class KernelRows {
             Space.SUCCESSORS,
             Space.MERGE,
             Space.TIED_ALARMS,
+            Space.VATS_AHEAD,
             Space.AWAITED_KERNELS);
 
     /** These go last: the heir needs a vat's row before its alarms, and this kernel needs the whereabouts to choose what it sends. */

@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -73,6 +74,7 @@ public final class Homes {
     private final Table<Whereabouts> vats;
     private final Table<Long> departed;
     private final Table<Integer> redirects;
+    private final Table<Boolean> ahead;
 
     /** Where objects were last heard to be. This is not stored: a wrong or missing hint only costs a detour. */
     private final Map<Long, Integer> hints = new LinkedHashMap<>() {
@@ -93,6 +95,7 @@ public final class Homes {
         vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);
         departed = store.table(Space.DEPARTED_OBJECTS, (vat, out) -> out.name(vat), Decoder::name);
         redirects = store.table(Space.REDIRECTS, (home, out) -> out.number(home), Decoder::count);
+        ahead = store.table(Space.VATS_AHEAD, (always, out) -> out.flag(always), Decoder::flag);
     }
 
     /** This kernel if the vat is here, or else the one to ask next. */
@@ -124,6 +127,22 @@ public final class Homes {
 
     public void forgetVersion(long vat) {
         Objects.requireNonNull(vats.edit(vat, 0)).version = "";
+    }
+
+    /** Notes that a vat's version still matters. */
+    public void noteAhead(long vat) {
+        if (ahead.peek(vat, 0) == null) {
+            ahead.put(vat, 0, true);
+        }
+    }
+
+    /** The vats that have been noted since the last call. Some may have left or ended. */
+    public long[] takeAhead() {
+        long[] noted = ahead.allKeys().stream().mapToLong(Key::major).toArray();
+        for (long vat : noted) {
+            ahead.remove(vat, 0);
+        }
+        return noted;
     }
 
     public void arrive(long vat, long objects, long earliestMillis, String version) {

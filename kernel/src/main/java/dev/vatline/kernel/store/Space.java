@@ -148,7 +148,9 @@ public enum Space {
     /** (number, index): a part of a blob that is stored in parts. */
     BLOB_PARTS(67),
     /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
-    BLOB_DRAFTS(68);
+    BLOB_DRAFTS(68),
+    /** (vat, 0): a vat that came with a version of its program to which this kernel had yet to switch. */
+    VATS_AHEAD(69);
 
     private static final List<Space> BY_CODE = List.of(values());
 

@@ -7,6 +7,7 @@ import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.order.StepResults;
@@ -34,6 +35,7 @@ public final class Effects {
     private final ParkedTurns parkedTurns;
     private final Consumer<Act.MoveVat> moveVat;
     private final Exports exports;
+    private final Homes homes;
     private final Sending sending;
     private final StepResults stepResults;
 
@@ -52,6 +54,7 @@ public final class Effects {
         this.continuations = continuations;
         this.parkedTurns = parkedTurns;
         this.exports = protocol.exports;
+        this.homes = protocol.homes;
         this.sending = protocol.sending;
         this.stepResults = protocol.stepResults;
     }
@@ -171,6 +174,16 @@ public final class Effects {
         return use.isAwaited ? new Sending.Result.Awaited(promise) : new Sending.Result.Unused();
     }
 
+    /** An idle vat must see that this kernel has switched, or it would run its version early if that were staged again. */
+    private void installed(String program) {
+        parkedTurns.retryAll(program);
+        for (long vat : homes.takeAhead()) {
+            if (vats.isOpen(vat)) {
+                vats.wake(vats.edit(vat));
+            }
+        }
+    }
+
     private void save(Actor actor, Act.OfVat act) {
         switch (act) {
             case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
@@ -185,7 +198,7 @@ public final class Effects {
                     parkedTurns.retry(id);
                 }
             }
-            case Act.RetryParked(String program) -> parkedTurns.retryAll(program);
+            case Act.RetryParked(String program) -> installed(program);
             case Act.MoveVat move -> moveVat.accept(move);
             case Act.Locate(long object) -> sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {

@@ -73,10 +73,18 @@ public final class Turns {
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
     public boolean isReady(Vat vat) {
-        if (!protocol.homes.versionOf(vat.id).isEmpty() && !programs.isBehind(outsideTurn(vat))) {
-            protocol.homes.forgetVersion(vat.id);
+        if (!protocol.homes.versionOf(vat.id).isEmpty()) {
+            reviewVersion(vat);
         }
         return vat.program.isEmpty() || programs.isReady(outsideTurn(vat));
+    }
+
+    private void reviewVersion(Vat vat) {
+        if (programs.isBehind(outsideTurn(vat))) {
+            protocol.homes.noteAhead(vat.id);
+        } else {
+            protocol.homes.forgetVersion(vat.id);
+        }
     }
 
     public String versionOf(Vat vat) {
