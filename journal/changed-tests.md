@@ -219,3 +219,12 @@ Someone who did not write the replacement read both forms and ran the new one. [
 | Change | Evidence | Verdict |
 |---|---|---|
 | `browser.test.js` drops the answer with an HTTP relay, not a TCP relay | The old relay could close a spare connection instead, and then nothing was sent again. Every old assertion is still there, and it also demands exactly one copy, with the same ticket, at another node. It fails with either half of the guard taken out | The test was wrong. Stricter, except that the browser now reaches the relay without TLS. The file's first test still uses TLS |
+
+## Time in the tests of saved data
+
+Someone who did not make these changes read both forms and ran the new ones.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `SavedCluster.skip` lets a month elapse, where it jumped the wall clock | Its tests demand that a release's timers fire and its keys and sessions expire. A jump [must no longer expire a key](bug-wrong-clock-expired-keys.md). The wall clock moves as far as before, and no assertion changed. `ClocksTest` covers jumps | The test was wrong. As strict |
+| The sample `Cut` in `FormatsTest` has a version, and its `Watcher` is sole | The older forms are still read, each with a test | As strict |
