@@ -60,7 +60,7 @@ class FormatsTest {
     private static final long[] VIA = {PROMISE, SETTLED};
     private static final Outcome.Failure FAILURE = new Outcome.Failure(Outcome.Certainty.THREW, "type", "why", "where");
     private static final Trace TRACE = new Trace(-1, 2, 3, 0x81, 5);
-    private static final Watcher WATCHER = new Watcher(7, VAT, TICKET, POSITION, true, VIA);
+    private static final Watcher WATCHER = new Watcher(7, VAT, TICKET, POSITION, true, VIA, true);
     private static final Charge CHARGE = new Charge(Names.maker(VAT), VAT, Charge.SESSION, 8);
     private static final Copy OF_OBJECT =
             new Copy.OfObject(OBJECT, Names.maker(OBJECT), 9, new long[] {POSITION, POSITION - 1});
@@ -132,6 +132,17 @@ class FormatsTest {
         byte[] saved = new Encoder().tag(10).name(VAT).number(10).number(0).finish();
 
         assertThat(Decoder.whole(saved, MoveFrame::readFields)).isEqualTo(new MoveFrame.Cut(VAT, 10, List.of(), ""));
+    }
+
+    @Test
+    void aWatcherThatWasSavedWithOneFlagIsRead() {
+        for (boolean ran : List.of(false, true)) {
+            Encoder saved = new Encoder().number(7).name(VAT).name(TICKET).name(POSITION);
+
+            assertThat(Decoder.whole(saved.flag(ran).names(VIA).finish(), Watcher::read))
+                    .usingRecursiveComparison()
+                    .isEqualTo(new Watcher(7, VAT, TICKET, POSITION, ran, VIA, false));
+        }
     }
 
     @Test

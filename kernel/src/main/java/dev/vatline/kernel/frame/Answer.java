@@ -5,16 +5,29 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * A promise's final outcome, on its way: data, a failure, or an object with exactly one copy.
  *
- * @param via the promises that it was reached through
+ * @param via the promises that it was reached through. A failure has none, and may have the mark of {@link #sole} instead.
  */
 public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements Resolution {
+    private static final long[] SOLE = {Names.host(1)};
+
     public static Answer of(Outcome.Failure failure) {
         return new Answer(failure, List.of(), Via.NONE);
+    }
+
+    /** For a watcher that {@linkplain Watcher#isSole is sole}. */
+    public static Answer sole(Outcome.Failure failure) {
+        return new Answer(failure, List.of(), SOLE);
+    }
+
+    /** Whether it is a failure of which nobody else is told. */
+    public boolean isSole() {
+        return Arrays.equals(via, SOLE);
     }
 
     public long sizeBytes() {

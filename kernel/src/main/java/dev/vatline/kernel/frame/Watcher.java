@@ -13,22 +13,30 @@ import dev.vatline.base.Names;
  *     {@link Names#NONE}
  * @param ran whether the watched promise is the result of a call that ran, so that no failure may say otherwise
  * @param via the promises that it has come through
+ * @param isSole whether it is for a result that has no place, so that nothing but its answer will tell of a failure
  */
-public record Watcher(int kernel, long holder, long ticket, long carrier, boolean ran, long[] via) {
+public record Watcher(int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole) {
+    private static final int RAN = 1;
+    private static final int SOLE = 2;
+
     public static final Watcher PROBE = of(0, Names.NONE, Names.NONE);
 
     /** For a vat or a place in the kernel that made its name. */
     public static Watcher of(int kernel, long holder, long ticket) {
-        return new Watcher(kernel, holder, ticket, Names.NONE, false, Via.NONE);
+        return new Watcher(kernel, holder, ticket, Names.NONE, false, Via.NONE, false);
+    }
+
+    public Watcher sole() {
+        return new Watcher(kernel, holder, ticket, carrier, ran, via, true);
     }
 
     /** This watcher, once it has gone past a result whose call may have run. */
     public Watcher past(boolean callRan) {
-        return callRan && !ran ? new Watcher(kernel, holder, ticket, carrier, true, via) : this;
+        return callRan && !ran ? new Watcher(kernel, holder, ticket, carrier, true, via, isSole) : this;
     }
 
     public Watcher through(long[] path) {
-        return new Watcher(kernel, holder, ticket, carrier, ran, path);
+        return new Watcher(kernel, holder, ticket, carrier, ran, path, isSole);
     }
 
     /** Whether it only looks for a cycle, and wants no answer. */
@@ -37,10 +45,15 @@ public record Watcher(int kernel, long holder, long ticket, long carrier, boolea
     }
 
     public void write(Encoder out) {
-        out.number(kernel).name(holder).name(ticket).name(carrier).flag(ran).names(via);
+        out.number(kernel).name(holder).name(ticket).name(carrier).number((ran ? RAN : 0) | (isSole ? SOLE : 0)).names(via);
     }
 
     public static Watcher read(Decoder in) {
-        return new Watcher(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.name(), in.flag(), in.names());
+        int kernel = in.below(Names.MAX_KERNELS);
+        long holder = in.name();
+        long ticket = in.name();
+        long carrier = in.name();
+        int flags = in.below(2 * SOLE);
+        return new Watcher(kernel, holder, ticket, carrier, (flags & RAN) != 0, in.names(), (flags & SOLE) != 0);
     }
 }

@@ -63,7 +63,7 @@ final class Ending {
     private void discard(long index, Mail mail) {
         switch (mail) {
             case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
-            case Mail.Told told -> protocol.transit.discard(told.answer().copies());
+            case Mail.Told told -> protocol.replies.discard(told.answer());
             case Mail.Resume _, Mail.RetryParked _, Mail.Due _ -> {}
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {

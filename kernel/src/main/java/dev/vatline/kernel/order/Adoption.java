@@ -81,7 +81,7 @@ public final class Adoption {
             return;
         }
         adopt(holder, answer.copies());
-        if (shortening.settle(holder, promise, answer.outcome(), answer.via(), true)
+        if (shortening.settle(holder, promise, answer.outcome(), answer.isSole() ? Via.NONE : answer.via(), true)
                 && !answer.copies().isEmpty()) {
             loops.look(holder, new long[] {promise});
         }

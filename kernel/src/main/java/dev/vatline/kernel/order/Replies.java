@@ -128,6 +128,14 @@ public final class Replies {
         }
     }
 
+    /** Takes an answer for a vat that has ended. */
+    public void discard(Answer answer) {
+        transit.discard(answer.copies());
+        if (answer.isSole() && answer.outcome() instanceof Outcome.Failure failure) {
+            failures.add(failure);
+        }
+    }
+
     /** Takes an answer if it is to a watch that was made for the operator, and returns whether it was. */
     boolean takeForOperator(Frame.Resolved resolved) {
         if (!Names.isSystemVat(resolved.holder()) || Names.isPromise(resolved.ticket())) {
@@ -160,6 +168,9 @@ public final class Replies {
         Answer answer = packer.apply(Carrier.of(envelope));
         if (watcher.ran() && answer.outcome() instanceof Outcome.Failure failure) {
             answer = new Answer(failure.asRan(), List.of(), answer.via());
+        }
+        if (watcher.isSole() && answer.outcome() instanceof Outcome.Failure failure) {
+            answer = Answer.sole(failure);
         }
         store.noteBytes(answer.sizeBytes());
 

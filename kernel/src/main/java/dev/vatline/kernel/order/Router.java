@@ -286,7 +286,7 @@ public final class Router {
         if (mailboxes.isOpen(vat)) {
             mailboxes.post(vat, told);
         } else if (homes.isHere(vat)) {
-            transit.discard(told.answer().copies());
+            replies.discard(told.answer());
         } else {
             detours.relay(vat, told);
         }

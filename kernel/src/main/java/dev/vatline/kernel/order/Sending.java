@@ -131,8 +131,8 @@ public final class Sending {
         long position = switch (result) {
             case Result.Unused _ -> relay.relay(draft, Reply.NONE, false);
             case Result.Returned(Reply reply) -> relay.relay(draft, reply, true);
-            case Result.Awaited(long promise) -> post(vat, draft, result, promise, Names.NONE);
-            case Result.Held(long promise, int _) -> post(vat, draft, result, promise, promise);
+            case Result.Awaited(long promise) -> post(actor, draft, result, promise, Names.NONE);
+            case Result.Held(long promise, int _) -> post(actor, draft, result, promise, promise);
         };
         if (name != target && position != Position.NONE) {
             entry.noteDirectCall(through, position);
@@ -242,9 +242,12 @@ public final class Sending {
         return addResult(vat, new Handle(promise, self, Fence.NONE, 1));
     }
 
-    private long post(long vat, Relay.Draft draft, Result result, long promise, long place) {
+    private long post(Actor actor, Relay.Draft draft, Result result, long promise, long place) {
+        long vat = actor.vat();
         int tailCalls = result instanceof Result.Held held ? held.tailCalls : 0;
-        long position = relay.post(draft, new Reply(place, false, tailCalls, Watcher.of(self, vat, promise)));
+        Watcher watcher = Watcher.of(self, vat, promise);
+        boolean isSole = place == Names.NONE && !actor.isClient() && !Names.isHost(actor.object());
+        long position = relay.post(draft, new Reply(place, false, tailCalls, isSole ? watcher.sole() : watcher));
         if (position == Position.NONE) {
             refuse(vat, result, relay.refusal(draft));
         } else if (place == Names.NONE) {

@@ -139,7 +139,7 @@ public final class Transit {
     /** Passes an unresolved promise. The giver subscribes the recipient, so the recipient never has to ask. */
     Copy.OfPromise pass(Handle handle, @Nullable Past past, Carrier carrier) {
         long ticket = store.fresh(Names.Kind.RECORD);
-        Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE);
+        Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE, false);
         long watch = handles.emit(handle, Handles.Order.FENCED, new Frame.Watch(handle.name, true, watcher));
         return new Copy.OfPromise(handle.name, handle.home, watch, ticket, past);
     }

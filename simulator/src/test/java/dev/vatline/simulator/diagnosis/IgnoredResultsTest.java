@@ -19,6 +19,7 @@ import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,7 +51,7 @@ class IgnoredResultsTest {
         void callAndKeep(Till target, long number, Path path, Till far, int millis, boolean looks);
 
         /** Does nothing with the result of a call but wait for it. */
-        Promise<Void> callAndAwait(Till target, long number);
+        Promise<Void> callAndAwait(Till target, long number, Path path, Till far);
 
         void keepOwnStep(long number);
 
@@ -95,8 +97,8 @@ class IgnoredResultsTest {
         }
 
         @Override
-        public Promise<Void> callAndAwait(Till target, long number) {
-            Promise<Long> result = target.take(number, Path.DIRECT, target);
+        public Promise<Void> callAndAwait(Till target, long number, Path path, Till far) {
+            Promise<Long> result = target.take(number, path, far);
             after(result).letGo(result, true);
             return Promise.done();
         }
@@ -239,6 +241,18 @@ class IgnoredResultsTest {
     }
 
     @Test
+    @ExpectedToFail("a client cannot both act on a failure and save that it has looked")
+    void aFailureThatAClientSawJustBeforeItDiedIsNotListed() {
+        Promise<Long> failed = far.take(1, Path.DIRECT, far);
+        world.runUntil(failed::isSettled);
+        var _ = failed.failure();
+        var _ = process.restart();
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
     void aResolverInAFailedCallIsDroppedWhileTheResultIsHeld() {
         Deferred<Long> deferred = client.newPromise();
         var _ = far.decideLater(deferred.resolver());
@@ -248,16 +262,35 @@ class IgnoredResultsTest {
     }
 
     @Test
-    @ExpectedToFail("a result that is only awaited has no place that could be told that nobody will look")
     void aFailureIsListedIfItsCallerIsEndedWhileItWaits() {
         world.network().freeze(world.leaderOf(6).host(), world.leaderOf(0).host());
-        client.await(near.callAndAwait(far, 1));
+        client.await(near.callAndAwait(far, 1, Path.DIRECT, far));
         client.end("near");
         world.runUntil(() -> world.kernel(0).census().continuations() == 0);
         world.heal();
         world.settle();
 
         assertThat(listed()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soIsOneThatComesAnyWayToAVatThatHasMovedAndEnded(Path path) {
+        client.await(near.callAndAwait(middle, 1, path, far));
+        world.settle();
+        assertThat(listed()).isEmpty();
+
+        Deferred<Till> target = client.newPromise();
+        client.await(near.callAndAwait(target.promise().as(Till.class), 2, path, far));
+        client.await(client.frontDesk().move(Move.to("near", 1, Move.Authority.FORCED)));
+        client.await(client.end("near"));
+        world.settle();
+        target.resolver().resolve(middle);
+        world.settle();
+
+        assertThat(listed())
+                .extracting(Incident::message, Incident::times, Incident::canRetry)
+                .containsExactly(tuple("2", 1L, false));
     }
 
     @Test
