@@ -45,7 +45,12 @@ public record Watcher(int kernel, long holder, long ticket, long carrier, boolea
     }
 
     public void write(Encoder out) {
-        out.number(kernel).name(holder).name(ticket).name(carrier).number((ran ? RAN : 0) | (isSole ? SOLE : 0)).names(via);
+        out.number(kernel)
+                .name(holder)
+                .name(ticket)
+                .name(carrier)
+                .number((ran ? RAN : 0) | (isSole ? SOLE : 0))
+                .names(via);
     }
 
     public static Watcher read(Decoder in) {

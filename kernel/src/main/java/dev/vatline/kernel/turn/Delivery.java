@@ -49,6 +49,11 @@ public interface Delivery {
     /** Since the epoch. It never goes back, even when leadership moves. */
     long timeMillis();
 
+    /** Whether this long has passed since a moment, without the steps that the kernel's time took on the word of a clock. */
+    default boolean hasElapsed(long sinceMillis, long lengthMillis) {
+        return timeMillis() - sinceMillis >= lengthMillis;
+    }
+
     /** The object's fields as last saved. Null only for a {@linkplain Names#host host} that has saved none. */
     @Nullable
     Value state();

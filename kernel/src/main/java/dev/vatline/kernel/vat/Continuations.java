@@ -157,6 +157,10 @@ public final class Continuations {
         }
     }
 
+    boolean hasElapsed(long sinceMillis, long lengthMillis) {
+        return alarms.leaps.remainingMillis(sinceMillis, lengthMillis) <= 0;
+    }
+
     /** Hosts and sessions time how long things last, such as keys. Returns whether leaps have cut this one short. */
     private boolean prolong(long vat, long id, Continuation timer) {
         long remainingMillis =

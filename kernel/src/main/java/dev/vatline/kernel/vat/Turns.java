@@ -360,6 +360,11 @@ public final class Turns {
         }
 
         @Override
+        public boolean hasElapsed(long sinceMillis, long lengthMillis) {
+            return continuations.hasElapsed(sinceMillis, lengthMillis);
+        }
+
+        @Override
         public @Nullable Value state() {
             Value state = heap.state(vat.id, object());
             return state == null ? null : load(state);

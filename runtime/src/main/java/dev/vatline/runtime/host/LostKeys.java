@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An abandoned kernel takes idempotency keys with it, so a retry would look new and run again. Until those keys would have
  * expired, whatever could be one of them is refused.
  *
- * @param expiries for each abandoned kernel, when its last key would have expired
+ * @param expiries for each abandoned kernel, when its last key would have expired, had the time taken no step
  */
 record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     private static final String REMEDY =
@@ -55,7 +55,10 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     }
 
     private boolean isInDoubt(int kernel) {
-        return now.isBefore(expiries.getOrDefault(kernel, Instant.MAX));
+        Instant expiry = expiries.get(kernel);
+        long lifetimeMillis = hosts.keyLifetime().toMillis();
+        return expiry == null
+                || !hosts.scope().delivery().hasElapsed(expiry.toEpochMilli() - lifetimeMillis, lifetimeMillis);
     }
 
     private IntStream abandoned() {

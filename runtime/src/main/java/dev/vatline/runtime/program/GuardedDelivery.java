@@ -142,6 +142,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean hasElapsed(long sinceMillis, long lengthMillis) {
+        return kernel.hasElapsed(sinceMillis, lengthMillis);
+    }
+
+    @Override
     public long timeMillis() {
         return kernel.timeMillis();
     }

@@ -27,7 +27,9 @@ class EndsAcrossLossesTest {
             site.abandonTheSouth();
 
             site.world.runUntil(() -> ended.isSettled() && found.isSettled());
-            assertThat(site.failureOf(site.client.end(name))).as("at %d ms", millis).isIn("", "NoSuchVat");
+            assertThat(site.failureOf(site.client.end(name)))
+                    .as("at %d ms", millis)
+                    .isIn("", "NoSuchVat");
             site.world.settle();
             assertThat(site.world.census().vats()).as("at %d ms", millis).isZero();
             site.client.await(site.client.create(name, Site.Book.class, Blueprint.of(Site.Ledger.class)));

@@ -106,7 +106,8 @@ class ClocksTest {
     void aRegionWhoseClocksAllJumpMovesNoOtherRegionsTime(int regions) {
         start(regions == 2 ? World.plan().regions("east", "west") : World.plan());
         world.node("east-2").crash();
-        world.network().setDelay(world.node("east-1").host(), world.node("east-0").host(), Duration.ofMillis(100));
+        world.network()
+                .setDelay(world.node("east-1").host(), world.node("east-0").host(), Duration.ofMillis(100));
         world.nodesIn("west").forEach(node -> node.setClockError(TWO_DAYS));
         world.run(Duration.ofSeconds(40));
 

@@ -144,8 +144,8 @@ class OverflowTest {
         Client client = MeteredWorld.start().client("east");
         Blueprint blueprint = Blueprint.of(DiverVat.class);
         if (isDeployed) {
-            client.await(
-                    client.frontDesk().deploy("deep", ShopJars.jar(DiverVat.class), FrontDesk.Intent.DEPLOY, Optional.empty()));
+            client.await(client.frontDesk()
+                    .deploy("deep", ShopJars.jar(DiverVat.class), FrontDesk.Intent.DEPLOY, Optional.empty()));
             blueprint = blueprint.fromProgram("deep");
         }
         try {

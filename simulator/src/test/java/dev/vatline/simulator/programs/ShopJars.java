@@ -22,10 +22,12 @@ public final class ShopJars {
     /** One version's package, and the interface that both have. */
     static byte[] jar(Class<?> version) {
         String home = Till.class.getPackageName().replace('.', '/');
-        Path classes = Path.of(URI.create(version.getProtectionDomain().getCodeSource().getLocation().toString()));
+        Path classes = Path.of(URI.create(
+                version.getProtectionDomain().getCodeSource().getLocation().toString()));
         ByteArrayOutputStream jar = new ByteArrayOutputStream();
         try (ZipOutputStream out = new ZipOutputStream(jar);
-                Stream<Path> files = Files.list(classes.resolve(version.getPackageName().replace('.', '/')))) {
+                Stream<Path> files =
+                        Files.list(classes.resolve(version.getPackageName().replace('.', '/')))) {
             for (Path file : Stream.concat(files.sorted(), Stream.of(classes.resolve(home + "/Till.class")))
                     .toList()) {
                 ZipEntry entry = new ZipEntry(classes.relativize(file).toString());
