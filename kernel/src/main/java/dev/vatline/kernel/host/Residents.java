@@ -1,6 +1,7 @@
 package dev.vatline.kernel.host;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.session.Sessions;
@@ -9,6 +10,7 @@ import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.ResidentList;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -26,9 +28,21 @@ final class Residents implements ResidentList {
         this.homes = homes;
     }
 
+    /** It stops early once the states reach {@link Limits#PAGE_BYTES}. */
     @Override
     public List<Delivery.Resident> after(long id, int limit) {
-        return vats.after(id, limit).stream().map(this::describe).toList();
+        List<Delivery.Resident> page = new ArrayList<>();
+        long bytes = 0;
+        for (Vat vat : vats.after(id, limit)) {
+            page.add(describe(vat));
+            bytes += page.getLast() instanceof Delivery.Resident.Named named
+                    ? named.state().sizeBytes()
+                    : 0;
+            if (bytes >= Limits.PAGE_BYTES) {
+                break;
+            }
+        }
+        return page;
     }
 
     private Delivery.Resident describe(Vat vat) {

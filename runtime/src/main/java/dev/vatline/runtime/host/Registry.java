@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 record Registry(
         Table<String, Registration> programs,
         Table<String, Schema> schemas,
+        Table<String, Schema> histories,
         Table<String, Set<String>> inheritedDoubts,
         Table<String, byte[]> jars,
         ProgramCache cache,
@@ -189,10 +190,14 @@ record Registry(
                 before != null ? before : new Registration(List.of(), 0, 0, 0, false, List.of(), installation.reach());
         List<String> digests = at.digests();
         int current = at.current();
+        List<String> notes = new ArrayList<>();
         if (!digests.contains(digest)) {
-            Schema schema = schemaOf(digest, jar);
-            schemas.put(name, before == null ? schema : new Upgrade(saved(name, at), schema).merged());
             jars.put(digest, jar);
+            Schema schema = stored(digest);
+            if (schema.parts().isEmpty()) {
+                notes.add("the program " + name + " cannot be loaded, so its next upgrade may not be fully checked");
+            }
+            schemas.put(name, before == null ? schema : new Upgrade(saved(name, at), schema).merged());
             digests = append(digests, digest);
             boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
             current = isOlder ? current : digests.size();
@@ -205,9 +210,10 @@ record Registry(
         programs.put(
                 name,
                 new Registration(digests, current, at.previous(), at.staged(), at.changing(), kernels, at.reach()));
-        return installation.staged().isEmpty()
-                ? List.of()
-                : List.of("a change to the program " + name + " was under way: repeat it");
+        if (installation.staged().isPresent()) {
+            notes.add("a change to the program " + name + " was under way: repeat it");
+        }
+        return notes;
     }
 
     /** Follows {@link #inherit}, with all that the lost versions could have saved. */
@@ -217,6 +223,7 @@ record Registry(
             NavigableMap<String, Schema.Part> parts = new TreeMap<>(known.parts());
             parts.putAll(history.parts());
             schemas.put(name, new Schema(parts, history.isExact(), history.hasHistory()));
+            histories.put(name, history);
         }
     }
 
@@ -254,7 +261,7 @@ record Registry(
         sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
         staged.ifPresent(
                 digest -> sent.add(host.install(name, current, staged, at.reach(), jar(digest), doubtful(name, at))));
-        if (at.digests().size() > 1) {
+        if (at.digests().size() > 1 || histories.containsKey(name)) {
             sent.add(host.keepHistory(name, Objects.requireNonNull(schemas.get(name))));
         }
         return sent.size() == 1 ? sent.getFirst() : waits.after(sent, null).allKept(sent);

@@ -81,7 +81,7 @@ record Relisting(
                         .inheritSession(session.holder(), session.name(), hosts.ownKernel()));
             }
         }
-        if (page.size() == STEP_ROWS) {
+        if (!page.isEmpty()) {
             parts.add(
                     hosts.at(hosts.ownKernel()).relistVats(heirs, page.getLast().id()));
         }

@@ -31,7 +31,7 @@ public final class SystemObject extends Reception {
     private record UnusedTicket(String holder, Timer expiry) {}
 
     private static final Duration TICKET_LIFETIME = Duration.ofMinutes(10);
-    private static final int MOST_SESSION_NAMES = 100_000;
+    static final int MOST_SESSION_NAMES = 100_000;
 
     private final Table<String, Shard.Listing> vats = table();
     private final Table<SessionName, Integer> sessions = table();
@@ -76,17 +76,19 @@ public final class SystemObject extends Reception {
         int earlier = sessions.getOrDefault(new SessionName(holder, name), -1);
         boolean isNew = earlier < 0 || hosts.topology().isAbandoned(earlier);
         Refusal refusal = isNew ? lostKeys().refusalOfSession(name, earlier) : null;
-        return refusal == null ? listSession(holder, name, kernel) : Promise.failed(refusal);
+        if (refusal != null) {
+            return Promise.failed(refusal);
+        }
+        if (earlier < 0 && sessionsByHolder.getOrDefault(holder, 0) >= MOST_SESSION_NAMES) {
+            throw new Refusals.NotAllowed(holder + " has used too many session names: reuse one");
+        }
+        return listSession(holder, name, kernel);
     }
 
     private Promise<Integer> listSession(String holder, String name, int kernel) {
         SessionName session = new SessionName(holder, name);
         if (!sessions.containsKey(session)) {
-            int held = sessionsByHolder.getOrDefault(holder, 0);
-            if (held >= MOST_SESSION_NAMES) {
-                throw new Refusals.NotAllowed(holder + " has used too many session names: reuse one");
-            }
-            sessionsByHolder.put(holder, held + 1);
+            sessionsByHolder.put(holder, sessionsByHolder.getOrDefault(holder, 0) + 1);
             sessions.put(session, kernel);
         } else if (hosts.topology().isAbandoned(sessions.getOrDefault(session, kernel))) {
             sessions.put(session, kernel);
@@ -549,7 +551,8 @@ public final class SystemObject extends Reception {
 
     private Registry registry() {
         requireHost();
-        return new Registry(programs, schemas, inheritedDoubts, jars, kernelPrograms.cache(), hosts, this::waitFor);
+        return new Registry(
+                programs, schemas, histories, inheritedDoubts, jars, kernelPrograms.cache(), hosts, this::waitFor);
     }
 
     private Loading loading() {

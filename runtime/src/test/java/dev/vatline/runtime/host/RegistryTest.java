@@ -7,12 +7,14 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class RegistryTest {
@@ -77,15 +79,33 @@ class RegistryTest {
         String table = "class App extends Durable<Void> { Table<%s, Long> rows = table(); }";
         release(table.formatted("Long"), FrontDesk.Intent.DEPLOY);
         finish(release("class App extends Durable<Void> {}", FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
-        Bench survivor = Bench.onClassPath();
-        Bench heir = Bench.onClassPath();
 
-        Bench.acts(bench.call(HOST, "push", "app", 1, true), Act.Send.class)
-                .forEach(send -> survivor.deliver(HOST, send.message()));
-        Bench.acts(survivor.call(HOST, "relistProgram", "app", 2), Act.Send.class)
-                .forEach(send -> heir.deliver(HOST, send.message()));
+        assertThat(release(heirOf(bench), table.formatted("String"), FrontDesk.Intent.UPGRADE)
+                        .outcome()
+                        .toString())
+                .contains("key was Long and is now String");
+    }
 
-        assertThat(release(heir, table.formatted("String"), FrontDesk.Intent.UPGRADE)
+    @Test
+    void anHeirTakesAProgramThatOnlyAnEarlierReleaseCouldLoad() {
+        byte[] jar = Jars.compile("class App extends Durable<Void> { static int calls; }");
+        Installation installed = new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty());
+
+        assertThat(bench.ask(HOST, "inheritProgram", "app", 1, installed, jar).toString())
+                .contains("cannot be loaded");
+
+        assertThat(Bench.acts(release("class App extends Durable<Void> {}", FrontDesk.Intent.UPGRADE), Act.Send.class))
+                .as("the mended version is sent to the kernel")
+                .hasSize(1);
+    }
+
+    @Test
+    void theHistoryThatAnHeirWasGivenOutlivesThatHeir() {
+        String table = "class App extends Durable<Void> { Table<%s, Long> rows = table(); }";
+        release(table.formatted("Long"), FrontDesk.Intent.DEPLOY);
+        finish(release("class App extends Durable<Void> {}", FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
+
+        assertThat(release(heirOf(heirOf(bench)), table.formatted("String"), FrontDesk.Intent.UPGRADE)
                         .outcome()
                         .toString())
                 .contains("key was Long and is now String");
@@ -115,6 +135,17 @@ class RegistryTest {
 
         finish(release(first, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+    }
+
+    /** Has a new kernel fetch the program from a shard, and then give it to that shard's heir. */
+    private static Bench heirOf(Bench shard) {
+        Bench survivor = Bench.onClassPath();
+        Bench heir = Bench.onClassPath();
+        Bench.acts(shard.call(HOST, "push", "app", 1, true), Act.Send.class)
+                .forEach(send -> survivor.deliver(HOST, send.message()));
+        Bench.acts(survivor.call(HOST, "relistProgram", "app", 2), Act.Send.class)
+                .forEach(send -> heir.deliver(HOST, send.message()));
+        return heir;
     }
 
     /** The method, the program, and its current and staged jars, as a kernel would be told to install them. */
