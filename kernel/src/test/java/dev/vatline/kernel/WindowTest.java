@@ -17,7 +17,7 @@ class WindowTest {
 
     @Test
     void itIsTheSoftLimitUntilACallHasHadToQueue() {
-        window.widen(UNDER_WAY);
+        window.widen(UNDER_WAY, NOW);
 
         assertThat(window.bytes(SOFT)).isEqualTo(SOFT);
         assertThat(window.isWorthKeeping(0)).isFalse();
@@ -36,10 +36,10 @@ class WindowTest {
     void itWidensByAnEighthOfWhatIsDeliveredUpToTheSoftLimit() {
         window.narrow(UNDER_WAY + 1, SOFT, NOW);
 
-        window.widen(8_000);
+        window.widen(8_000, NOW);
         assertThat(window.bytes(SOFT)).isEqualTo(UNDER_WAY + 1_000);
 
-        window.widen(100 * SOFT);
+        window.widen(100 * SOFT, NOW);
         assertThat(window.bytes(SOFT)).isEqualTo(SOFT);
     }
 
@@ -52,6 +52,22 @@ class WindowTest {
 
         waitBetween(NOW + 1_000, NOW + 1_500, 0);
         assertThat(window.bytes(SOFT)).isEqualTo(16 * UNDER_WAY);
+    }
+
+    @Test
+    void whileCreditsComeEachDoublingWaitsForOne() {
+        window.narrow(UNDER_WAY + 1, SOFT, NOW);
+        window.widen(0, NOW + 900);
+
+        waitBetween(NOW, NOW + 1_100, 0);
+        assertThat(window.bytes(SOFT)).isEqualTo(UNDER_WAY);
+
+        window.widen(0, NOW + 1_100);
+        waitBetween(NOW + 1_100, NOW + 2_100, 0);
+        assertThat(window.bytes(SOFT)).isEqualTo(2 * UNDER_WAY);
+
+        waitBetween(NOW + 2_100, NOW + 2_600, 0);
+        assertThat(window.bytes(SOFT)).isEqualTo(32 * UNDER_WAY);
     }
 
     @Test

@@ -71,6 +71,9 @@ public final class Window {
     private long narrowUntilMillis;
     private long narrowBytes;
 
+    /** When a narrow window was last widened by a credit, or zero. */
+    private long creditedMillis;
+
     /** What a sampled call is charged at least. */
     public static long sampleBytes(long softBytes) {
         return Math.max(1, softBytes / SAMPLES_IN_SOFT_LIMIT);
@@ -93,9 +96,10 @@ public final class Window {
         return narrowUntilMillis + SILENT_LINK_MILLIS > nowMillis && narrowUntilMillis != 0;
     }
 
-    /** Whether it is too soon for it to open. */
+    /** Whether it is too soon for it to open. While credits are coming, one must first show that the last doubling did no harm. */
     public boolean isNewlyNarrow(long nowMillis) {
-        return narrowUntilMillis > nowMillis;
+        boolean awaitsCredit = creditedMillis < narrowUntilMillis && creditedMillis + NARROW_MILLIS > nowMillis;
+        return narrowUntilMillis > nowMillis || awaitsCredit;
     }
 
     public long bytes(long softBytes) {
@@ -120,12 +124,24 @@ public final class Window {
     }
 
     /** Follows any other credit. */
-    public void widen(long creditedBytes) {
+    public void widen(long creditedBytes, long nowMillis) {
         narrowBytes += creditedBytes / GROWTH;
+        creditedMillis = narrowUntilMillis == 0 ? 0 : nowMillis;
     }
 
     public void write(Encoder out) {
         out.number(narrowUntilMillis).number(narrowBytes);
+    }
+
+    /** Writes what may end a connection's row. */
+    public void writeEnd(Encoder out) {
+        if (creditedMillis != 0) {
+            out.number(creditedMillis);
+        }
+    }
+
+    public void readEnd(Decoder in) {
+        creditedMillis = in.remaining() > 0 ? in.number() : 0;
     }
 
     public static Window read(Decoder in) {

@@ -60,6 +60,7 @@ public final class Connections {
             out.number(reviewMillis);
             wantingRoom.write(out, (name, to) -> to.name(name));
             fearingCut.write(out, (name, to) -> to.name(name));
+            window.writeEnd(out);
         }
 
         static Connection read(Decoder in) {
@@ -70,6 +71,7 @@ public final class Connections {
             connection.reviewMillis = in.number();
             connection.wantingRoom = Roster.read(in, Decoder::name);
             connection.fearingCut = Roster.read(in, Decoder::name);
+            connection.window.readEnd(in);
             return connection;
         }
     }
@@ -157,7 +159,7 @@ public final class Connections {
             if (isBehind) {
                 row.window.narrow(row.undeliveredBytes, caps.softBytes(), store.timeMillis());
             } else {
-                row.window.widen(charge.bytes());
+                row.window.widen(charge.bytes(), store.timeMillis());
             }
             review(charge.vat(), charge.connection(), row);
         }
