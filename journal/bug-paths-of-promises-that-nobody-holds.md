@@ -12,6 +12,12 @@ answers for a while, in memory. A parked step can outlast its promise's place, s
 
 A step's result counts the rounds that led to it. After 256, a call whose result the step returns is a tail call: the place waits for the final value, and its watcher travels on from round to round.
 
+The watcher at first travelled for one round only. It was looked for in the first place of a roster, and it stands in the second. So every 256 rounds were pinned anew, and a loop that ended in a reference
+still failed with `PathTooLong` after 4,296 rounds, since the answer gathers all their names. The first tests ended in a number.
+
+**Left.** A step's result stays behind when its vat moves, and 256 more rounds are then pinned. A loop that ends in a reference fails after a dozen or two such moves (`DeepStepsTest.soDoesOneWhoseVatsMoveTimeAndAgain`, expected to fail).
+
 **Cost.** Two to four bytes for each promise in a `via`, two new frames, and two optional numbers in a place's row. Names that a release put in a list have no home beside them, and stay.
 
-**Test.** `HandedOnPromisesTest` and `PruningTest`.
+**Test.** `HandedOnPromisesTest`, `PruningTest` and `DeepStepsTest`. With every list pruned from its first name, 1,900 random runs passed, 900 of them with `--moves` and 500 with `--abandon`.
+Random programs never reach a step that hands its result over, so `DeepStepsTest` has the moves, merges, restarts and losses for that.

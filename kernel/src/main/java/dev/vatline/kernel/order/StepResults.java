@@ -54,9 +54,8 @@ public final class StepResults {
     }
 
     /** The watcher of an earlier place that waits for the final value, if that is all that keeps this one. */
-    private static @Nullable Watcher soleWaitingPlace(Place place) {
-        Watcher first = place.watchers.first();
-        boolean isSole = place.count <= 0 && place.held.isEmpty() && place.watchers.id() == Names.NONE;
-        return isSole && first != null && Names.isPromise(first.holder()) && first.via().length == 0 ? first : null;
+    private @Nullable Watcher soleWaitingPlace(Place place) {
+        Watcher sole = place.count <= 0 && place.held.isEmpty() ? places.watchers.sole(place.watchers) : null;
+        return sole != null && Names.isPromise(sole.holder()) && sole.via().length == 0 ? sole : null;
     }
 }

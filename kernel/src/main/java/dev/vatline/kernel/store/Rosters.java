@@ -78,6 +78,16 @@ public final class Rosters<V> {
         return all;
     }
 
+    /** The only member, or null if there are none or several. */
+    public @Nullable V sole(Roster<V> roster) {
+        if (roster.id == Names.NONE) {
+            return roster.first;
+        }
+        return roster.first == null && roster.head == roster.tail
+                ? Objects.requireNonNull(members.peek(roster.id, roster.head)).value
+                : null;
+    }
+
     /** Removes the member that has waited longest. */
     public @Nullable V pop(Roster<V> roster) {
         return remove(roster, roster.first != null ? nameOf.applyAsLong(roster.first) : roster.head);
