@@ -121,3 +121,9 @@ After these fixes, c31c135b passed 24,000 fresh seeds from 45000000 on, and 2,50
 | 70040974, 70065386 | A new kernel asks for an override | All three members of a kernel that was added with a new node count as empty or damaged, after a corrupt log. They were not traced, but [that state now opens the gate](bug-damage-beside-an-empty-disk.md). They were the only failures in 100,000 seeds at 30875130. |
 | 63001523, with `--gathered` | A kernel served, but its replicas never finished moving | A bug. Its leader shared a vote with its replacement when the plan changed, so that no voter was wanted. It waited for a wanted successor, and none can be promoted until it has left. It now hands over to any voter. `AbsentMemberTest` has it. |
 | 7028234, with `--moves` | A seam was left at rest | It was found on an earlier build. There, the [fix for 10028699](moving-vats.md#when-a-kernel-is-abandoned) ends it: lost weight was taken off ahead of a splice. |
+
+## A step that wakes a millisecond late
+
+Among longer runs than the suite has, seeds 45 and 46 of `RandomRunsTest.tablesFollowWhatIsLiveAndNotWhatHasHappened` break `PUNCTUALITY` by 1 ms. In each, a long pile of held calls is released at once.
+Their frames count as a heavy flow, and the link's `Pacer` spreads them over the next millisecond, as it is meant to. With the pacer always ready, both pass. The oracle's time check knows nothing of
+pacing, so this is a limit of the check. Neither it nor the kernel was changed.

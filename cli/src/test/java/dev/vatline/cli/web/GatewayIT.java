@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The npm package capnweb, as it is published, against real nodes. */
 class GatewayIT {
@@ -39,6 +40,13 @@ class GatewayIT {
     @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "errors"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "the gateway holds a call until its arguments are known, and later calls on its reference behind it")
+    void aCallWhoseArgumentWaitsForALaterCallIsAnswered() throws Exception {
+        Scripts.run(cluster, "gateway/later-argument.test.js");
     }
 
     @Test
