@@ -1,9 +1,13 @@
-# `abandon` can wait for ever if the loss catches a kernel's retirement
+# `abandon` failed for ever if the loss caught a surviving kernel's merge
 
-**Not fixed.** It was seen once in about 8,000 runs of `sim --abandon` (seed 31453, which repeats only on the build of that day). Kernel 1 was being retired when another region was lost.
-Every survey then found it in the middle of a move or a merge, for hours of simulated time, so no repair was ever made.
+**How it showed.** Once in about 8,000 runs of `sim --abandon`, every survey found a kernel in the middle of a merge, so no repair was ever made.
 
-**Likely cause, by reading only.** A survey refuses a kernel whose merge is `SHIPPED`. That phase ends only when every other kernel's earlier frames have passed, and none of a lost kernel's is parked
-(`Retiring.haveAnswered`). A frame that waits for a lost one leaves the gate only with the repairs, so each waits for the other.
+**Cause.** A survey cannot read a kernel that is handing over its rows. That phase ended only when the heir had answered and all its earlier frames had passed.
+One of those followed a lost frame, and so could pass only with the repairs. Each waited for the other.
 
-**A way to try.** Let the survey read a kernel that has shipped all its rows, or let the gate give up on lost frames there without a survey. Either needs an argument about order and weights. There is no test yet.
+**Fix.** While repairs are awaited, the heir's answer is enough: it shows that the heir has every row. The next phase can be surveyed, and it waits for
+those frames and for the repairs in any case.
+
+**Cost.** None.
+
+**Test.** `LossDuringMergeTest`. The seed that found it also passes, on the build of that day with this fix.

@@ -154,8 +154,7 @@ public final class Retiring {
         return switch (peeked.phase) {
             case ANNOUNCING -> haveAnswered() && isEmpty() && !protocol.abandonments.awaitsRepair();
             case SHIPPING -> links.backlogBytes(peeked.heir) < WINDOW_PAGES * pageBytes;
-            case SHIPPED -> haveAnswered();
-
+            case SHIPPED -> haveAnswered() || (protocol.abandonments.awaitsRepair() && hasHeard(peeked.heir));
             case TURNING ->
                 haveAnswered() && links.havePassed(peeked.unpassed) && !protocol.abandonments.awaitsRepair();
             case FLUSHING ->
@@ -243,6 +242,14 @@ public final class Retiring {
             awaited.remove(kernel, 0);
         }
         return protocol.abandonments.kernels().noneMatch(links::hasParkedFrom);
+    }
+
+    /**
+     * Frames that follow a lost one pass only with the repairs, whose survey cannot read a kernel that is handing over. The
+     * next phase waits for them in any case.
+     */
+    private boolean hasHeard(int kernel) {
+        return !Objects.equals(awaited.peek(kernel, 0), NOT_HEARD);
     }
 
     /** Whether only hosts and sessions are left, and no turn is parked or held. */

@@ -31,6 +31,9 @@ final class Site {
 
         Promise<List<String>> writeKept(String entry);
 
+        /** Writes in the kept book, and has another keep it too. */
+        Promise<Void> passKept(Book keeper);
+
         /** A promise for this book, which waits for {@link #open}. */
         Book whenOpen();
 
@@ -62,6 +65,12 @@ final class Site {
         @Override
         public Promise<List<String>> writeKept(String entry) {
             return kept.getFirst().write(entry);
+        }
+
+        @Override
+        public Promise<Void> passKept(Book keeper) {
+            var _ = writeKept("first");
+            return keeper.keep(kept.getFirst());
         }
 
         @Override
