@@ -228,3 +228,15 @@ Someone who did not make these changes read both forms and ran the new ones.
 |---|---|---|
 | `SavedCluster.skip` lets a month elapse, where it jumped the wall clock | Its tests demand that a release's timers fire and its keys and sessions expire. A jump [must no longer expire a key](bug-wrong-clock-expired-keys.md). The wall clock moves as far as before, and no assertion changed. `ClocksTest` covers jumps | The test was wrong. As strict |
 | The sample `Cut` in `FormatsTest` has a version, and its `Watcher` is sole | The older forms are still read, each with a test | As strict |
+
+## Changes that came with shared values and short leases
+
+Someone who wrote none of them read each one.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `ConnectionsTest` joins the parts of large events, and lets up to 2 ms pass between them | Its values now leave in parts, which a client must join. No assertion changed, and the largest packet is still measured before the joining | As strict |
+| `FactsTest` expects 6 promise entries, not 5 | The census now counts a place's second watcher, which had hidden a leak. It is still an exact number | Stricter |
+| `SessionsTest` uses up the first lease before it starts on the second | Skipping a lease is now refused. It still demands a third lease, and now also that none came early | Stricter |
+| The rig's client knows its own objects by a set | A new process can get lower numbers than its predecessor's, so the old rule was wrong. The set is exact | As strict |
+| `WindowTest` gives `widen` a time | The signature changed. The assertions are the same | As strict. The checker's own change |

@@ -19,6 +19,7 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 | Resolve | a resolver's home | Decides its promise. |
 | Unseen | a result's home, and onward | Its maker let it go without a look, so a failure is listed for the operator. |
 | Stranded, Renew | a frame's sender; the home | See [lost kernels](../docs/protocol.md#lost-kernels). |
+| Debit, Debited | a call's source; where the call waits | An answer has come for a waiting call, and [counts against its connection](bug-late-answers-uncounted.md). |
 | Inquiry, Retired | a promise's home; the asker | Which promises of a long `via` nobody holds any more, so that they can be [left out](bug-paths-of-promises-that-nobody-holds.md). |
 | Credit | a call's source | The call is no longer under way. It also says whether its receiver is behind, which gives the source a [window](../docs/overload.md#one-window-slows-a-source). |
 

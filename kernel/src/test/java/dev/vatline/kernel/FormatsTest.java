@@ -107,6 +107,8 @@ class FormatsTest {
         Frame told = new MoveFrame.Told(VAT, PROMISE, TICKET, ANSWER);
         return Stream.of(
                 new Frame.Credit(new Charge(Names.MAX_KERNELS - 2, VAT, Charge.SESSION, 8), false),
+                new Frame.Debit(CHARGE.of(0).onTab(TICKET, 9), 7),
+                new Frame.Debited(CHARGE.onTab(TICKET, 0)),
                 resolved(new Outcome.Reference(OBJECT), new Copy.OfObject(OBJECT, 0, 9, VIA)),
                 new MoveFrame.Detour(VAT, POSITION, false, call(PARCEL, Reply.NONE)),
                 new MoveFrame.Detour(VAT, POSITION, true, told),

@@ -23,20 +23,6 @@ class OpenBugsTest {
     private final long ann = script.vat("ann", 1);
     private final long bob = script.vat("bob", 2);
 
-    @Test
-    @ExpectedToFail("a connection counts only the promises that had settled when the call was sent")
-    void answersThatComeForWaitingCallsCountAgainstTheHardCap() {
-        script.on("page", play -> play.returns(new Outcome.Data(padded("text", 100_000))));
-        script.on("pass", play -> play.tell(play.argument(0), "take", play.call(play.argument(1), value("page"))));
-        Act.MakePromise dam = client.makePromise();
-        for (int round = 0; round < 50; round++) {
-            client.ask(ann, "pass", dam.promise(), bob);
-        }
-        script.settle();
-
-        assertThat(storedBytes(0)).isLessThan(2L * HARD_BYTES);
-    }
-
     /** Each of those rows takes a few hundred bytes of heap until the batch ends, and a value can have two million references. */
     @Test
     @ExpectedToFail("a turn changes the count of every reference that it drops, all in its own batch")
@@ -110,11 +96,5 @@ class OpenBugsTest {
         script.settle();
 
         assertThat(script.rig.total(Census::places)).isZero();
-    }
-
-    private long storedBytes(int kernel) {
-        return script.rig.machines.get(kernel).rows.all().stream()
-                .mapToLong(row -> row.value().length)
-                .sum();
     }
 }

@@ -60,7 +60,7 @@ public final class Frames {
                         LongStream.concat(LongStream.of(resolve.target()), names(resolve.resolution())));
             case Frame.Renew(long target) ->
                 site.other(Fact.Resting.Kind.COUNT, target, Names.NONE, Names.NONE, LongStream.empty());
-            case Frame.Credit _, Frame.Stranded _, Frame.Inquiry _, Frame.Retired _ ->
+            case Frame.Credit _, Frame.Debit _, Frame.Debited _, Frame.Stranded _, Frame.Inquiry _, Frame.Retired _ ->
                 site.other(Fact.Resting.Kind.CREDIT, Names.NONE, Names.NONE, Names.NONE, LongStream.empty());
         };
     }

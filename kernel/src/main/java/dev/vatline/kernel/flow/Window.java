@@ -2,6 +2,7 @@ package dev.vatline.kernel.flow;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import java.util.SplittableRandom;
 
 /**
  * How much one connection may have undelivered: the same for a vat and for a client. Past it the source goes at the
@@ -77,6 +78,12 @@ public final class Window {
     /** What a sampled call is charged at least. */
     public static long sampleBytes(long softBytes) {
         return Math.max(1, softBytes / SAMPLES_IN_SOFT_LIMIT);
+    }
+
+    /** What so many bytes are charged. Less than a sample is charged a whole one, or nothing, by a chance that is fair. */
+    public static long sample(long bytes, long softBytes, long seed) {
+        long quantum = sampleBytes(softBytes);
+        return bytes < quantum && new SplittableRandom(seed).nextLong(quantum) >= bytes ? 0 : Math.max(bytes, quantum);
     }
 
     /** Whether one queue is so long, in a kernel with so much in all such queues, that those who fill it should wait. */

@@ -15,6 +15,8 @@ public sealed interface Frame
                 Frame.Splice,
                 Frame.Resolve,
                 Frame.Credit,
+                Frame.Debit,
+                Frame.Debited,
                 Frame.Unseen,
                 Frame.Stranded,
                 Frame.Renew,
@@ -76,6 +78,12 @@ public sealed interface Frame
     /** Tells a source that a call which was charged to it has been delivered or rejected, and whether to wait. */
     record Credit(Charge charge, boolean isBehind) implements Frame {}
 
+    /** Asks a source to count an answer that has come for one of its calls, which waits in {@code kernel}. */
+    record Debit(Charge charge, int kernel) implements Frame {}
+
+    /** Answers a {@link Debit}: the bytes are counted, and must be credited. */
+    record Debited(Charge charge) implements Frame {}
+
     /**
      * Says that a call's maker has let its result go without a look. It follows the result to wherever the answer is or
      * will be, and has a failure listed there.
@@ -125,6 +133,11 @@ public sealed interface Frame
                 charge.write(out.tag(7));
                 out.flag(isBehind);
             }
+            case Debit(Charge charge, int kernel) -> {
+                charge.write(out.tag(26));
+                out.number(kernel);
+            }
+            case Debited(Charge charge) -> charge.write(out.tag(27));
             case Unseen unseen ->
                 out.tag(8).name(unseen.target).flag(unseen.mayRetry).names(unseen.via);
             case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
@@ -151,6 +164,8 @@ public sealed interface Frame
             case 17 -> new Renew(in.name());
             case 24 -> new Inquiry(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.names());
             case 25 -> new Retired(in.name(), in.name(), in.names());
+            case 26 -> new Debit(Charge.read(in), in.below(Names.MAX_KERNELS));
+            case 27 -> new Debited(Charge.read(in));
             default -> throw Decoder.unknown("frame", tag);
         };
     }

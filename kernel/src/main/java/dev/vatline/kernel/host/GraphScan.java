@@ -72,6 +72,7 @@ public final class GraphScan {
                     OBSTACLES,
                     SEAMS,
                     TICKETS,
+                    TABS,
                     LINGERING_SPANS,
                     LINGERING,
                     PLACES,

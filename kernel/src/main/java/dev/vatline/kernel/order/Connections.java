@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,22 +127,38 @@ public final class Connections {
                 (isLinkFull ? caps.linkBytes() : caps.hardBytes()) + " bytes");
     }
 
-    /** Counts a send. Returns the charge that its call must carry, if it is one of the sampled. */
-    @Nullable
+    /** Counts a send. Returns the charge that its call must carry, which has no bytes unless it is one of the sampled. */
     Charge charge(Actor actor, int kernel, long messageBytes) {
         int connection = actor.connection(kernel);
         long bytes = Window.CALL_BYTES + messageBytes;
         if (roomBytes(actor.vat(), connection, kernel) < 0) {
             actor.debt().add(connection, kernel, bytes, store.timeMillis());
         }
-        long quantum = Window.sampleBytes(caps.softBytes());
-        if (bytes < quantum
-                && new SplittableRandom(Position.of(kernel, links.sent(kernel))).nextLong(quantum) >= bytes) {
-            return null;
+        long sampledBytes = Window.sample(bytes, caps.softBytes(), Position.of(kernel, links.sent(kernel)));
+        Charge charge = new Charge(store.kernel(), actor.vat(), connection, sampledBytes);
+        if (sampledBytes > 0) {
+            connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += sampledBytes;
         }
-        Charge charge = new Charge(store.kernel(), actor.vat(), connection, Math.max(bytes, quantum));
-        connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += charge.bytes();
         return charge;
+    }
+
+    /** Counts an answer that has come for a waiting call, unless its credit could never come. */
+    void debit(Frame.Debit debit) {
+        Charge charge = debit.charge();
+        boolean isCutOff = links.isAbandoned(debit.kernel())
+                || (charge.kernel() != store.kernel()
+                        && (links.isAbandoned(charge.kernel()) || links.isAbandoned(Names.maker(charge.vat()))));
+        if (isCutOff) {
+            return;
+        }
+        if (!homes.isHere(charge.vat())) {
+            links.post(homes.kernelOf(charge.vat()), homes.fenceOf(charge.vat()), false)
+                    .fill(debit);
+        } else if (mailboxes.isOpen(charge.vat())) {
+            connections.editOrAdd(charge.vat(), charge.connection(), Connection::new).undeliveredBytes +=
+                    charge.bytes();
+            links.post(debit.kernel(), Fence.NONE, false).fill(new Frame.Debited(charge));
+        }
     }
 
     /** Takes a delivered call off its connection's count. If the vat has moved, the credit is sent after it. */

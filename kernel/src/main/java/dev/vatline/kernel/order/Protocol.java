@@ -22,6 +22,7 @@ public final class Protocol {
     public final Exports exports;
     final Handles handles;
     public final CLists clists;
+    final Tabs tabs;
     public final Transit transit;
     final Packing packing;
     public final UnseenResults unseen;
@@ -66,7 +67,8 @@ public final class Protocol {
 
         handles = new Handles(store, links, abandonments, successors, homes, exports);
         clists = new CLists(store, handles);
-        transit = new Transit(store, handles);
+        tabs = new Tabs(store, settings.caps(), links);
+        transit = new Transit(store, handles, tabs);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, successors, homes, clists);
@@ -76,10 +78,10 @@ public final class Protocol {
         retirement =
                 new Retirement(store, agenda, links, successors, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures);
-        replies = new Replies(store, links, handles, clists, transit, packing, places, failures);
+        replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(
-                store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
+                store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
                 store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);

@@ -55,16 +55,26 @@ public final class Relay {
 
     private final Links links;
     private final Handles handles;
+    private final Tabs tabs;
     private final Transit transit;
     private final Places places;
     private final Replies replies;
     private final Convoys convoys;
 
-    Relay(Store store, Links links, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
+    Relay(
+            Store store,
+            Links links,
+            Handles handles,
+            Tabs tabs,
+            Transit transit,
+            Places places,
+            Replies replies,
+            Convoys convoys) {
         this.links = links;
         this.store = store;
 
         this.handles = handles;
+        this.tabs = tabs;
         this.transit = transit;
         this.places = places;
         this.replies = replies;
@@ -87,8 +97,9 @@ public final class Relay {
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;
+        Context context = tabs.sendOn(draft.context, steps, draft.through.home);
         return envelope.fill(draft.wrapping.apply(
-                new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, draft.context)));
+                new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, context)));
     }
 
     /** Why a call could not be sent. */

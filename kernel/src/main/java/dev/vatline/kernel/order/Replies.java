@@ -24,16 +24,18 @@ public final class Replies {
     private final Links links;
     private final Handles handles;
     private final CLists clists;
+    private final Tabs tabs;
     private final Transit transit;
     private final Packing packing;
     private final Places places;
     private final FailureList failures;
 
-    public Replies(
+    Replies(
             Store store,
             Links links,
             Handles handles,
             CLists clists,
+            Tabs tabs,
             Transit transit,
             Packing packing,
             Places places,
@@ -42,6 +44,7 @@ public final class Replies {
         this.links = links;
         this.handles = handles;
         this.clists = clists;
+        this.tabs = tabs;
         this.transit = transit;
         this.packing = packing;
         this.places = places;
@@ -77,7 +80,7 @@ public final class Replies {
     /** {@code isBehind} asks the source to wait, since the vat that got the call has too many others. */
     public void credit(@Nullable Charge charge, boolean isBehind) {
         if (charge != null) {
-            links.post(charge.kernel(), Fence.NONE, false).fill(new Frame.Credit(charge, isBehind));
+            tabs.credit(charge, isBehind);
         }
     }
 

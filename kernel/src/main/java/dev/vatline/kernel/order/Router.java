@@ -43,6 +43,7 @@ public final class Router {
     private final Abandonments abandonments;
     private final Successors successors;
     private final Pruning pruning;
+    private final Tabs tabs;
     private long anomalies;
 
     Router(
@@ -75,6 +76,7 @@ public final class Router {
         this.abandonments = protocol.abandonments;
         this.successors = protocol.successors;
         this.pruning = protocol.pruning;
+        this.tabs = protocol.tabs;
     }
 
     /** Takes a packet, which is final if it can no longer be taken back. */
@@ -170,6 +172,8 @@ public final class Router {
             case Frame.Resolved resolved -> resolved(resolved, isCertain);
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
+            case Frame.Debit debit -> connections.debit(debit);
+            case Frame.Debited debited -> tabs.hear(debited);
             case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
             case MoveFrame move -> actOnMove(move);
         }
@@ -200,7 +204,7 @@ public final class Router {
     /** Gives a message its tickets, and a call its result's place. */
     private void admit(Frame frame) {
         if (frame instanceof Call call) {
-            transit.admit(call.steps());
+            transit.admit(call);
             if (call.reply().place() != Names.NONE) {
                 places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
             }
@@ -261,7 +265,7 @@ public final class Router {
 
     private void resolved(Frame.Resolved resolved, boolean isCertain) {
         Answer answer = resolved.answer();
-        transit.admit(answer.copies());
+        transit.admit(resolved.ticket(), answer);
         if (replies.takeForOperator(resolved)) {
             return;
         }

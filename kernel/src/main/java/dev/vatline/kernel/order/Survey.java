@@ -150,10 +150,11 @@ public final class Survey extends Tally {
             }
         });
         Space.CONNECTION_WAITERS.forEach(rows, (key, _) -> paths.answer(key.minor(), key.minor()));
+        Space.TABS.forEach(rows, (_, in) -> charge(Charge.read(in)));
         Space.TICKETS.forEach(rows, (key, in) -> {
             admittedTickets.add(key.major());
             switch (Ticket.read(in)) {
-                case Ticket.Loose(Copy.OfPromise copy) -> paths.copy(id, copy);
+                case Ticket.Loose(Copy.OfPromise copy, long _) -> paths.copy(id, copy);
                 case Ticket.Owned _ -> ownedTickets.put(key.major(), id);
                 case Ticket.Answered _ -> {}
             }
@@ -324,6 +325,7 @@ public final class Survey extends Tally {
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
             case Frame.Credit credit -> charge(credit.charge());
+            case Frame.Debited debited -> charge(debited.charge());
             case MoveFrame.Told told -> {
                 paths.answer(told.ticket() == told.promise() ? told.vat() : Names.NONE, told.ticket());
                 arriving(told.answer().copies());
@@ -337,7 +339,7 @@ public final class Survey extends Tally {
             }
             case MoveFrame _ -> {}
             case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
-            case Frame.Unseen _, Frame.Inquiry _, Frame.Retired _, Frame.Stranded _, Frame.Renew _ -> {}
+            case Frame.Unseen _, Frame.Debit _, Frame.Inquiry _, Frame.Retired _, Frame.Stranded _, Frame.Renew _ -> {}
         }
     }
 

@@ -56,7 +56,7 @@ public sealed class Tally permits Survey {
         Space.TICKETS.forEach(rows, (key, in) -> {
             tickets.merge(key.major(), -1L, Long::sum);
             switch (Ticket.read(in)) {
-                case Ticket.Loose(Copy.OfPromise copy) -> hold(copy.name(), 1);
+                case Ticket.Loose(Copy.OfPromise copy, long _) -> hold(copy.name(), 1);
                 case Ticket.Answered(Answer answer) -> carry(answer.copies());
                 case Ticket.Owned _ -> {}
             }

@@ -2,13 +2,14 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 
 /** Who waits, in this kernel, for the answer to a watch that a giver sent for it. */
 sealed interface Ticket {
-    /** The copy is in a message that has not been delivered. */
-    record Loose(Copy.OfPromise copy) implements Ticket {}
+    /** The copy is in a message that has not been delivered. Its answer goes on that call's {@linkplain Tabs tab}, if any. */
+    record Loose(Copy.OfPromise copy, long tab) implements Ticket {}
 
     /** The answer came first. It takes the copy's place when the message moves. */
     record Answered(Answer answer) implements Ticket {}
@@ -18,7 +19,8 @@ sealed interface Ticket {
 
     default void write(Encoder out) {
         switch (this) {
-            case Loose(Copy.OfPromise copy) -> copy.write(out.tag(0));
+            case Loose(Copy.OfPromise copy, long tab) ->
+                copy.write(tab == Names.NONE ? out.tag(0) : out.tag(3).name(tab));
             case Answered(Answer answer) -> answer.writeFields(out.tag(1));
             case Owned(long holder, long promise) -> out.tag(2).name(holder).name(promise);
         }
@@ -27,9 +29,13 @@ sealed interface Ticket {
     static Ticket read(Decoder in) {
         int tag = in.tag();
         return switch (tag) {
-            case 0 -> new Loose((Copy.OfPromise) Copy.read(in));
+            case 0 -> new Loose((Copy.OfPromise) Copy.read(in), Names.NONE);
             case 1 -> new Answered(Answer.readFields(in));
             case 2 -> new Owned(in.name(), in.name());
+            case 3 -> {
+                long tab = in.name();
+                yield new Loose((Copy.OfPromise) Copy.read(in), tab);
+            }
             default -> throw Decoder.unknown("ticket", tag);
         };
     }

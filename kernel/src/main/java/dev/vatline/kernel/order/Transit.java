@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Parcel;
@@ -23,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class Transit {
     private final Store store;
     private final Handles handles;
+    private final Tabs tabs;
     private final Table<Ticket> tickets;
 
-    public Transit(Store store, Handles handles) {
+    Transit(Store store, Handles handles, Tabs tabs) {
+        this.tabs = tabs;
         this.store = store;
         this.handles = handles;
         tickets = store.table(Space.TICKETS, Ticket::write, Ticket::read);
@@ -33,16 +36,28 @@ public final class Transit {
 
     /** Gets ready for the answers to the promises in a frame that has just passed. */
     void admit(List<Copy> copies) {
+        admit(copies, Names.NONE);
+    }
+
+    void admit(Call call) {
+        long tab = tabs.open(call.context().charge());
+        if (call.steps().hasTickets()) {
+            call.steps().toList().forEach(parcel -> admit(parcel.copies(), tab));
+        }
+    }
+
+    private void admit(List<Copy> copies, long tab) {
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i) instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
-                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise));
+                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise, tab));
             }
         }
     }
 
-    void admit(Steps steps) {
-        if (steps.hasTickets()) {
-            steps.toList().forEach(parcel -> admit(parcel.copies()));
+    /** The promises in a loose copy's answer wait in the same call. */
+    void admit(long ticket, Answer answer) {
+        if (Copy.hasTickets(answer.copies())) {
+            admit(answer.copies(), tickets.peek(ticket, 0) instanceof Ticket.Loose loose ? loose.tab() : Names.NONE);
         }
     }
 
@@ -52,7 +67,8 @@ public final class Transit {
             case Ticket.Owned owned -> {
                 return owned;
             }
-            case Ticket.Loose(Copy.OfPromise copy) -> {
+            case Ticket.Loose(Copy.OfPromise copy, long tab) -> {
+                tabs.add(tab, ticket, answer.sizeBytes());
                 tickets.put(ticket, 0, new Ticket.Answered(answer));
                 handles.drop(Handle.of(copy));
             }
@@ -77,7 +93,7 @@ public final class Transit {
 
     /** Keeps the answer that a copy had got in another kernel. Its count was given up there. */
     void restore(long ticket, Answer answer) {
-        admit(answer.copies());
+        admit(ticket, answer);
         tickets.put(ticket, 0, new Ticket.Answered(answer));
     }
 

@@ -150,7 +150,9 @@ public enum Space {
     /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
     BLOB_DRAFTS(68),
     /** (vat, 0): a vat that came with a version of its program to which this kernel had yet to switch. */
-    VATS_AHEAD(69);
+    VATS_AHEAD(69),
+    /** (tab, 0): what a call that is here owes for answers that came after it was sent. */
+    TABS(70);
 
     private static final List<Space> BY_CODE = List.of(values());
 
