@@ -5,8 +5,8 @@
 **Cause.** Callbacks ran in a `ForkJoinPool` of one thread, which starts a stand-in for a thread that waits for a future. The wait for room was such a wait.
 The pool also keeps both threads at work afterwards, so after any one wait the later callbacks ran two at a time.
 
-**Fix.** Waits for room, for `room(...)`, for `awaitSaved()` and for the session's start use a latch, and keep their place. A pool that has had a stand-in gets no further callback.
+**Fix.** Waits for room, for `room(...)`, for `awaitSaved()` and for the session's start use a latch, and keep their place. After any other wait for a future, the later callbacks go to a new pool ([how](bug-full-queue-reorders-callbacks.md)).
 
-**Cost.** A callback that waits for a result or a future starts two threads and not one. A callback can no longer wait for room that only a later callback would make.
+**Cost.** A callback can no longer wait for room that only a later callback would make.
 
 **Tests.** `ClientIT.callbacksThatWaitForRoomOrForASaveStayInOrder`, and `CallbackThreadTest`.

@@ -67,7 +67,7 @@ final class RealThreads implements Environment.Threads {
         }
     }
 
-    /** A pool starts a stand-in for a thread that waits for a future, and not for one that waits for a latch. */
+    /** Later callbacks go ahead of one that waits for a future, and not of one that waits for a latch. */
     @Override
     public void stall(CompletableFuture<?> done) {
         if (done.isDone()) {

@@ -3,9 +3,12 @@ package dev.vatline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,36 @@ class CallbackThreadTest {
         done.await();
 
         assertThat(steps).isEqualTo(IntStream.range(0, 2 * CALLBACKS).boxed().toList());
+    }
+
+    @Test
+    void aCallbackThatWaitsForRoomInAQueueKeepsItsPlace() {
+        var queue = new ArrayBlockingQueue<Integer>(1);
+        List<Integer> steps = new CopyOnWriteArrayList<>();
+        for (int index = 0; index < CALLBACKS; index++) {
+            int number = index;
+            callbacks.execute(new FutureTask<>(() -> {
+                steps.add(2 * number);
+                queue.put(number);
+                return steps.add(2 * number + 1);
+            }));
+        }
+        while (steps.size() < 2 * CALLBACKS) {
+            LockSupport.parkNanos(1_000_000);
+            queue.clear();
+        }
+
+        assertThat(steps).isEqualTo(IntStream.range(0, 2 * CALLBACKS).boxed().toList());
+    }
+
+    @Test
+    void aWaitForAFutureThatHasALimitAlsoLetsLaterCallbacksGoAhead() throws Exception {
+        var answer = new CompletableFuture<Integer>();
+        var first = new FutureTask<>(() -> answer.get(1, TimeUnit.DAYS));
+        callbacks.execute(first);
+        callbacks.execute(() -> answer.complete(7));
+
+        assertThat(first.get()).isEqualTo(7);
     }
 
     @Test
