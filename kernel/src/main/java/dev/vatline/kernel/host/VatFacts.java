@@ -131,7 +131,7 @@ record VatFacts(
                 sinceMillis,
                 session.alarmMillis + (session.wasConnected ? lifeMillis : 0),
                 session.openCalls,
-                session.lastDelivered,
+                session.lastGiven(),
                 session.events.length());
     }
 }

@@ -48,7 +48,7 @@ public final class Session {
     public long openCalls;
 
     /** The open calls up to this one have been given to this incarnation, or passed over. */
-    public long lastDelivered = Names.NONE;
+    long lastDelivered = Names.NONE;
 
     long deliveredCalls;
     long deliveredBytes;
@@ -83,6 +83,11 @@ public final class Session {
     long reach(int acts) {
         long offset = Math.max(lastSerial - lease, -1) + 2L * acts + SKIPPED_SERIALS;
         return offset < LEASE_SERIALS ? lease + offset : nextLease + offset - LEASE_SERIALS;
+    }
+
+    /** No later call has been given to a process. Between incarnations, calls are only passed over. */
+    public long lastGiven() {
+        return hasIncarnation ? lastDelivered : Names.NONE;
     }
 
     boolean isGoingBack() {

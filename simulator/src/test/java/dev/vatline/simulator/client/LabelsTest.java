@@ -9,7 +9,10 @@ import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a named session, only the calls on a published object wait for the next process, and they hold up nothing else. */
 class LabelsTest extends ClientTestBase {
@@ -54,6 +57,59 @@ class LabelsTest extends ClientTestBase {
 
         assertThat(heardFirst).isEqualTo(upTo(4201));
         assertThat(heardSecond).isEqualTo(upTo(4201));
+    }
+
+    @Test
+    void anInheritedLabelIsTakenUpInABlockThatIsARepeat() {
+        Desk desk = desk(other, "desk", WEST);
+        for (long round = 0; round < 2; round++) {
+            Client client = process.restart();
+            client.await(client.once(
+                    "register",
+                    () -> client.lookup("desk", Desk.class)
+                            .listen(client.publish("ear", Desk.Listener.class, Promise::of))));
+
+            assertThat(other.await(desk.announce(round), Duration.ofMinutes(1))).isEqualTo(round);
+        }
+    }
+
+    /** A process may get again what an earlier one got. Within one, each label's numbers only rise. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void processesThatComeAndGoAndPublishAtAnyTimeLoseAndReorderNothing(long seed) {
+        var random = new Random(seed);
+        List<String> labels = List.of("a", "b", "c", "d");
+        labels.forEach(this::publishAtDesk);
+        process.restart();
+        List<Desk> desks = labels.stream()
+                .map(label -> other.await(other.lookup(label, Desk.class)))
+                .toList();
+        List<List<Long>> histories = new ArrayList<>();
+        List<Promise<Long>> results = new ArrayList<>();
+        List<String> unpublished = new ArrayList<>(labels);
+        for (int step = 0; step < 80; step++) {
+            int choice = random.nextInt(12);
+            if (choice < 3 && !unpublished.isEmpty()) {
+                histories.add(listen(process.client(), unpublished.remove(random.nextInt(unpublished.size()))));
+            } else if (choice == 3) {
+                if (random.nextBoolean()) {
+                    process.client().close();
+                    world.run(Duration.ofMillis(random.nextInt(200)));
+                }
+                process.restart();
+                unpublished = new ArrayList<>(labels);
+            } else {
+                for (int calls = random.nextInt(40); calls > 0; calls--) {
+                    results.add(desks.get(random.nextInt(desks.size())).announce(results.size()));
+                }
+            }
+            world.run(Duration.ofMillis(random.nextInt(1 << random.nextInt(8))));
+        }
+        unpublished.forEach(label -> histories.add(listen(process.client(), label)));
+
+        assertThat(results.stream().map(result -> other.await(result, Duration.ofMinutes(1))))
+                .isEqualTo(upTo(results.size()));
+        assertThat(histories).allSatisfy(heard -> assertThat(heard).isSorted().doesNotHaveDuplicates());
     }
 
     private void publishAtDesk(String label) {

@@ -2,9 +2,11 @@ package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Query;
@@ -18,6 +20,7 @@ import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.values.References;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -94,6 +97,29 @@ class ListsTest {
                         .vats())
                 .extracting(VatSizes.Row::name)
                 .containsExactly("carol");
+    }
+
+    @Test
+    void aVatThatMovesKeepsItsBacklogUnderItsName() {
+        office.bob.flood(office.carol.dam(), 500);
+        office.pause();
+        long beforeBytes = undeliveredBytesOf("bob");
+
+        office.client.await(office.client.frontDesk().move(Move.to("bob", 0, Move.Authority.FORCED)));
+        office.pause();
+
+        assertThat(undeliveredBytesOf("bob")).isEqualTo(beforeBytes).isGreaterThan(1_000_000);
+        assertThat(office.world.kernel(0).backlogs(10))
+                .extracting(Backlog::source, Backlog::undeliveredBytes)
+                .contains(tuple("bob", beforeBytes));
+        assertThat(office.world.kernel(1).backlogs(10)).isEmpty();
+    }
+
+    private long undeliveredBytesOf(String vat) {
+        return VatSizes.list(office.probe(), vat, VatSizes.Order.NAME, 1, VatSizes.Counting.NONE)
+                .vats()
+                .getFirst()
+                .undeliveredBytes();
     }
 
     @Test

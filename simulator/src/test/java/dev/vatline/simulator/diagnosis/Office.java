@@ -104,8 +104,12 @@ final class Office {
 
     /** A client's object that takes calls, and answers each {@code ping} only when {@code answer} completes. */
     Desk slowDesk(Client owner, CompletableFuture<Long> answer) {
-        return owner.export(Desk.class, (Desk) Proxy.newProxyInstance(
-                Desk.class.getClassLoader(), new Class<?>[] {Desk.class}, (_, _, _) -> owner.promise(answer)));
+        return owner.export(Desk.class, slowObject(owner, answer));
+    }
+
+    static Desk slowObject(Client owner, CompletableFuture<Long> answer) {
+        return (Desk) Proxy.newProxyInstance(
+                Desk.class.getClassLoader(), new Class<?>[] {Desk.class}, (_, _, _) -> owner.promise(answer));
     }
 
     private Desk hire(String name, int kernel) {

@@ -197,6 +197,19 @@ class WhyTest {
     }
 
     @Test
+    void aCallThatWaitsForAClientsNextProcess() {
+        Office office = new Office();
+        Client worker = office.world
+                .clientProcess("worker", "south", options -> options.named("worker"))
+                .client();
+        Desk desk = worker.publish("desk", Desk.class, Office.slowObject(worker, new CompletableFuture<>()));
+        worker.lookup("bob", Desk.class).keep(desk);
+        worker.close();
+
+        assertThat(text(office.why(office.bob.kept().ping()))).contains("waits to be given to client \"worker\"");
+    }
+
+    @Test
     void anInboxThatItsClientDoesNotRead() {
         Office office = new Office();
         SimulatedClient reader = office.world.clientProcess("reader", "south");
