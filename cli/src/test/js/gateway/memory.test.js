@@ -28,6 +28,17 @@ test("results wait in the cluster for a caller who is slow to read", async (t) =
   assert.deepEqual(new Set(await Promise.all(sizes)), new Set([1 << 20]));
 });
 
+test("a long answer has pings in it, so that a slow reader can show that it is alive", async (t) => {
+  const socket = openSocket();
+  const play = await session(t, socket).lookup("play-0").fresh();
+  let pings = 0;
+  /** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket)).on("ping", () => pings++);
+  const text = "€".repeat(1 << 18);
+
+  assert.equal(await play.echo(text), text);
+  assert.ok(pings >= 11, `${pings} pings`);
+});
+
 test("a session that hoards references is cut by name, and others go on", async (t) => {
   const vats = session(t);
   const play = await vats.lookup("play-0").fresh();

@@ -51,8 +51,15 @@ test("calls that wait for their caller's own answers do not keep those from bein
 
 test("sockets that go on sending while nothing can be saved are slowed", async (t) => {
   const others = String(process.env.OTHER_NODES).split(",").map(Number);
-  const sockets = range(60).map(() => openSocket());
-  const plays = await Promise.all(sockets.map((socket) => session(t, socket).lookup("play-0").fresh()));
+  /** @type {WebSocket[]} */
+  const sockets = [];
+  /** @type {import("./cluster.js").Stub[]} */
+  const plays = [];
+  // Many handshakes at once can outlast the port's limit on a busy machine.
+  for (const index of range(60)) {
+    sockets.push(openSocket());
+    plays.push(await session(t, sockets[index]).lookup("play-0").fresh());
+  }
   const load = "x".repeat(100_000);
   /** @param {NodeJS.Signals} signal */
   const signalOthers = (signal) => others.map((node) => process.kill(node, signal));

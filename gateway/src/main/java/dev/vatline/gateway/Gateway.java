@@ -5,6 +5,7 @@ import dev.vatline.gateway.capnweb.CapnWeb;
 import dev.vatline.gateway.console.Console;
 import dev.vatline.gateway.console.Monitoring;
 import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.session.UnsentAnswers;
 import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.gateway.web.WebServer;
@@ -14,8 +15,9 @@ import dev.vatline.node.WebPort;
 public final class Gateway extends WebServer {
     @Override
     protected void addRoutes(WebRoutes routes, WebPort.Site site) {
-        var memory = new CallerMemory(Runtime.getRuntime().maxMemory() / 4);
-        var sessions = new WebSessions(site, memory);
+        long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
+        var memory = new CallerMemory(budgetBytes);
+        var sessions = new WebSessions(site, memory, new UnsentAnswers(budgetBytes));
         CapnWeb.addRoutes(routes, sessions, memory);
         PlainCall.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);

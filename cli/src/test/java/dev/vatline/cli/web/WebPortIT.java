@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -291,6 +292,8 @@ class WebPortIT {
     private static HttpClient following() {
         return HttpClient.newBuilder()
                 .sslContext(tls)
+                // Without the optimising compiler AES is five times slower, and large bodies come near their deadline.
+                .sslParameters(new SSLParameters(new String[] {"TLS_CHACHA20_POLY1305_SHA256"}))
                 .followRedirects(HttpClient.Redirect.NORMAL)
                 .build();
     }

@@ -151,16 +151,25 @@ public final class PlainCall {
         }
         try {
             Object result = chain.result();
-            HttpReply reply = json(200, Collections.singletonMap("result", result));
+            HttpReply.Content reply = json(200, Collections.singletonMap("result", result));
             Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
             if (kept == null) {
-                call.reply().complete(reply);
+                give(reply);
             } else {
-                call.whenSettled(call.hold(kept), () -> call.reply().complete(reply));
+                call.whenSettled(call.hold(kept), () -> give(reply));
             }
         } catch (Failure failure) {
             call.reply().complete(show(failure));
         }
+    }
+
+    private void give(HttpReply.Content result) {
+        String why = "the call has run, but this node has no memory for its result until earlier ones have been read";
+        call.reply()
+                .complete(
+                        call.hasRoomFor(result)
+                                ? result
+                                : show(new Failure(Certainty.UNKNOWN, "Overloaded", why, ORIGIN)));
     }
 
     /** A type has a status of its own only if nothing ran: a vat may pass on a failure of any type after it has acted. */
@@ -189,7 +198,7 @@ public final class PlainCall {
         return json(status, Map.of("error", error));
     }
 
-    private static HttpReply json(int status, Map<String, ?> content) {
+    private static HttpReply.Content json(int status, Map<String, ?> content) {
         return HttpReply.of(status, HttpReply.JSON, (JsonValues.show(content) + "\n").getBytes(UTF_8));
     }
 

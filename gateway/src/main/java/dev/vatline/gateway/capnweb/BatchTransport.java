@@ -34,6 +34,7 @@ final class BatchTransport implements Transport {
     private Loop.Timer ticker;
     private byte @Nullable [] next;
     private int position;
+    private int lastMessageStart;
     private int idleSeconds;
     private boolean isRead;
     private boolean isSaving;
@@ -87,6 +88,7 @@ final class BatchTransport implements Transport {
         if (answer.size() > 0) {
             answer.write('\n');
         }
+        lastMessageStart = answer.size();
         answer.writeBytes(message);
         share.add(message.length);
     }
@@ -111,13 +113,18 @@ final class BatchTransport implements Transport {
             isSaving = true;
             conversation.whenSent(() -> session.relay().whenSaved(this::saved));
         } else if (isSaved && conversation.isAnswered()) {
-            finish();
+            finishIfThereIsRoom();
         }
     }
 
-    /** The client reads the reason only from an answer that succeeds. */
+    /** The client reads the reason only from an answer that succeeds. It is the last message, and may have to go alone. */
     @Override
     public void end(Failure reason) {
+        if (!session.hasRoomForAnswer(answer.size())) {
+            byte[] all = answer.toByteArray();
+            answer.reset();
+            answer.write(all, lastMessageStart, all.length - lastMessageStart);
+        }
         finish();
     }
 
@@ -151,6 +158,15 @@ final class BatchTransport implements Transport {
             conversation.abort(Problems.unknown("Overloaded", "this node has no memory for more requests that wait"));
         } else {
             conversation.tick();
+        }
+    }
+
+    private void finishIfThereIsRoom() {
+        if (session.hasRoomForAnswer(answer.size())) {
+            finish();
+        } else {
+            conversation.abort(Problems.unknown(
+                    "Overloaded", "this node has no memory for these results until earlier ones have been read"));
         }
     }
 

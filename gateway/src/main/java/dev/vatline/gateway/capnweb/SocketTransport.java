@@ -9,6 +9,7 @@ import dev.vatline.gateway.web.UnsavedMessages;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.wire.Trace;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -63,6 +65,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private long unreadBytes;
     private long readBytesAtLife;
     private long unwrittenBytesAtLife;
+    private int bytesSincePing;
     private int quietSeconds;
     private boolean awaitsSave;
     private boolean willFlush;
@@ -148,9 +151,23 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         return unread.remove();
     }
 
+    /** Buffers on the way can hide that a caller is still reading. So pings go in between, and it answers each as it gets there. */
     @Override
     public void send(byte[] message) {
-        write(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
+        for (int start = 0; start < message.length; start += LIFE_BYTES) {
+            int length = Math.min(LIFE_BYTES, message.length - start);
+            ByteBuf part = Unpooled.wrappedBuffer(message, start, length);
+            boolean isLast = start + length == message.length;
+            write(
+                    start == 0
+                            ? new TextWebSocketFrame(isLast, 0, part)
+                            : new ContinuationWebSocketFrame(isLast, 0, part));
+            bytesSincePing += length;
+            if (bytesSincePing >= LIFE_BYTES) {
+                bytesSincePing = 0;
+                write(new PingWebSocketFrame());
+            }
+        }
     }
 
     @Override

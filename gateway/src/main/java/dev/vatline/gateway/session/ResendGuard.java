@@ -73,7 +73,7 @@ public record ResendGuard(
         call.whenThereIsRoom(() -> {
             Promise<Boolean> isFirst = call.hold(call.relay().frontDesk().useTicket(ticket));
             call.whenSettled(isFirst, () -> {
-                call.stopGivingWay();
+                call.handOver();
                 answer(
                         call,
                         isFirst.succeeded() && isFirst.get()

@@ -19,12 +19,14 @@ public final class SharedCall {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Request request;
+    private final WebSessions.Shared session;
     private final Relay relay;
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
     private Loop.Timer patience = () -> {};
+    private boolean isHandedOver;
 
     public SharedCall(Request request, WebSessions sessions) {
-        WebSessions.Shared session = sessions.join(request);
+        session = sessions.join(request);
         this.request = request;
         relay = session.relay();
         // A call that has been sent still runs if the caller goes away.
@@ -34,7 +36,7 @@ public final class SharedCall {
             patience.cancel();
             request.body().release();
             request.socket().closeFuture().removeListener(gone);
-            session.leave(request, answer);
+            session.leave(request, isHandedOver ? null : answer);
         });
     }
 
@@ -64,8 +66,13 @@ public final class SharedCall {
         });
     }
 
-    /** Another handler has the body now. */
-    public void stopGivingWay() {
+    public boolean hasRoomFor(HttpReply.Content answer) {
+        return session.hasRoomForAnswer(answer.body().length);
+    }
+
+    /** Another handler has the body now, and counts the answer. */
+    public void handOver() {
+        isHandedOver = true;
         patience.cancel();
     }
 

@@ -29,7 +29,8 @@ public final class WebSessions {
         private final Relay relay;
         private final NettyLoop loop;
         private final Key key;
-        private final CallerMemory.Share unsentAnswers;
+        private final CallerMemory.Share share;
+        private final UnsentAnswers.Account unsent = answers.new Account();
         private boolean holdsBack;
         private int users;
         private Loop.Timer expiry = () -> {};
@@ -38,15 +39,19 @@ public final class WebSessions {
             this.relay = opener(request).get();
             this.loop = request.loop();
             this.key = key;
-            unsentAnswers = memory.share();
+            share = memory.share();
             relay.whenEnded(_ -> {
                 shared.remove(key, this);
-                unsentAnswers.close();
+                share.close();
             });
         }
 
         public Relay relay() {
             return relay;
+        }
+
+        public boolean hasRoomForAnswer(int bytes) {
+            return unsent.hasRoomFor(bytes);
         }
 
         /** Ends a request's use of it, once its answer has left. While too much has not, results wait in the cluster. */
@@ -60,8 +65,9 @@ public final class WebSessions {
         }
 
         private void count(int bytes) {
-            unsentAnswers.add(bytes);
-            if (holdsBack != (unsentAnswers.usedBytes() > unsentAnswers.limitBytes() / 2)) {
+            share.add(bytes);
+            unsent.add(bytes);
+            if (holdsBack != (unsent.shouldHoldBack() || share.usedBytes() > share.limitBytes() / 2)) {
                 holdsBack = !holdsBack;
                 relay.holdBack(holdsBack);
             }
@@ -81,10 +87,12 @@ public final class WebSessions {
 
     private final WebPort.Site site;
     private final CallerMemory memory;
+    private final UnsentAnswers answers;
     private final SecureRandom random = new SecureRandom();
     private final Map<Key, Shared> shared = new ConcurrentHashMap<>();
 
-    public WebSessions(WebPort.Site site, CallerMemory memory) {
+    public WebSessions(WebPort.Site site, CallerMemory memory, UnsentAnswers answers) {
+        this.answers = answers;
         this.memory = memory;
         this.site = site;
     }

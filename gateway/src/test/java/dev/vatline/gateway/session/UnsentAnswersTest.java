@@ -1,0 +1,39 @@
+package dev.vatline.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UnsentAnswersTest {
+    private static final int LIMIT_BYTES = 64 << 20;
+    private static final int ANSWER_BYTES = 8 << 20;
+
+    private final UnsentAnswers answers = new UnsentAnswers(LIMIT_BYTES);
+
+    @Test
+    void sessionsThatAreEachSmallAreHeldBackAndThenRefusedTogether() {
+        List<UnsentAnswers.Account> sessions =
+                Stream.generate(() -> answers.new Account()).limit(4).toList();
+        sessions.getFirst().add(ANSWER_BYTES);
+        assertThat(sessions).noneMatch(UnsentAnswers.Account::shouldHoldBack);
+
+        sessions.stream().skip(1).forEach(session -> session.add(ANSWER_BYTES));
+        assertThat(sessions).allMatch(session -> session.shouldHoldBack() && session.hasRoomFor(ANSWER_BYTES));
+
+        sessions.forEach(session -> session.add(ANSWER_BYTES));
+        assertThat(sessions).allMatch(session -> !session.hasRoomFor(ANSWER_BYTES) && session.hasRoomFor(100));
+    }
+
+    @Test
+    void aSessionWhoseCallersHaveReadGoesOnWhateverOthersHold() {
+        UnsentAnswers.Account reader = answers.new Account();
+        answers.new Account().add(LIMIT_BYTES);
+        reader.add(ANSWER_BYTES);
+        reader.add(-ANSWER_BYTES);
+
+        assertThat(reader.shouldHoldBack()).isFalse();
+        assertThat(reader.hasRoomFor(ANSWER_BYTES)).isTrue();
+    }
+}
