@@ -40,7 +40,7 @@ class CallbackThreadTest {
     }
 
     @Test
-    void aCallbackThatWaitsForRoomInAQueueKeepsItsPlace() {
+    void aCallbackThatWaitsForRoomInAQueueKeepsItsPlace() throws InterruptedException {
         var queue = new ArrayBlockingQueue<Integer>(1);
         List<Integer> steps = new CopyOnWriteArrayList<>();
         for (int index = 0; index < CALLBACKS; index++) {
@@ -51,12 +51,14 @@ class CallbackThreadTest {
                 return steps.add(2 * number + 1);
             }));
         }
-        while (steps.size() < 2 * CALLBACKS) {
+        for (int number = 0; number < CALLBACKS; number++) {
             LockSupport.parkNanos(1_000_000);
-            queue.clear();
+            assertThat(queue.take()).isEqualTo(number);
         }
 
-        assertThat(steps).isEqualTo(IntStream.range(0, 2 * CALLBACKS).boxed().toList());
+        // The last callback may not have ended yet.
+        assertThat(List.copyOf(steps))
+                .startsWith(IntStream.range(0, 2 * CALLBACKS - 1).boxed().toArray(Integer[]::new));
     }
 
     @Test
