@@ -32,6 +32,9 @@ final class Steering {
     private static final int LEARNERS = 2;
     private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** A leader whose write has taken this long does not count on its own disk for a voter's removal. */
+    private static final long DOUBTFUL_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     /** A successor has this long to catch up, and then as long again to take over. */
     private static final long HAND_OVER_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -58,13 +61,25 @@ final class Steering {
         this.handOverNanos = scope.nowNanos() - RETRY_NANOS;
     }
 
+    /** A leader whose disk hangs before its first entry is synced has no steering yet, and would never get it. */
+    static void handOverIfHung(LeaderState leader, LogWriter writer) {
+        if (TimeUnit.NANOSECONDS.toMillis(writer.unfinishedWriteNanos()) >= HUNG_DISK_MILLIS) {
+            leader.followers().stream()
+                    .filter(follower -> follower.canLead() && isKeepingUp(follower))
+                    .filter(follower -> follower.syncedIndex() == writer.log().lastIndex())
+                    .findFirst()
+                    .ifPresent(follower -> leader.handOverTo(follower.member()));
+        }
+    }
+
     boolean isHandingOver() {
         return successor != null;
     }
 
     /** Takes the next step, if there is one and the last has ended. */
     void step() {
-        if (successor != null || !leader.mayChangeMembers()) {
+        // A change that has not committed may be waiting for this very disk.
+        if (successor != null || !(leader.mayChangeMembers() || isDiskStalled())) {
             return;
         }
         Members members = writer.log().members();
@@ -223,7 +238,9 @@ final class Steering {
     private boolean isMajorityWithout(FollowerProgress leaver, Members members, Predicate<FollowerProgress> test) {
         return members.without(members.index(), leaver.member()).isMajority(voter -> {
             FollowerProgress follower = leader.follower(voter);
-            return voter == self || (follower != null && test.test(follower));
+            return voter == self
+                    ? writer.unfinishedWriteNanos() < DOUBTFUL_DISK_NANOS
+                    : follower != null && test.test(follower);
         });
     }
 

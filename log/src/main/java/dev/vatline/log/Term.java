@@ -90,6 +90,8 @@ final class Term {
         leader.setGuests(writer.log().members().voters().size() > 1 ? desired.members() : List.of());
         if (steering != null) {
             steering.step();
+        } else {
+            Steering.handOverIfHung(leader, writer);
         }
     }
 

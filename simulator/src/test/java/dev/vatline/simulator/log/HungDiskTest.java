@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk hangs, and its process goes on. Two other replicas that are up, whole and in touch must commit. */
 final class HungDiskTest {
@@ -73,9 +74,52 @@ final class HungDiskTest {
         group.commit(3);
     }
 
+    /** An idle leader learns of it only from the empty batch that comes before a silent voter's removal. */
+    @Test
+    void theLeadersOwnDiskHangsAndASoundVoterIsSilentForFiveSeconds() {
+        group.run(2000);
+        hang(group.leader());
+        third.process.pause();
+        group.run(5_000);
+        third.process.resume();
+
+        assertThat(group.commit(1)).isLessThan(10_000);
+    }
+
+    /** Some of these moments find a change of members that the leader cannot commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350, 400})
+    void theLeadersOwnDiskHangsDuringAMoveAndASoundVoterRestarts(int millis) {
+        group.run(2000);
+        group.machine(3).start();
+        group.want(List.of(0, 1, 3));
+        group.run(millis);
+        hang(group.leader());
+        group.machine(1).kill();
+        group.run(1000);
+        group.machine(1).start();
+
+        assertThat(group.commit(1)).isLessThan(10_000);
+    }
+
+    @Test
+    void aDiskHangsJustAsItsReplicaIsElected() {
+        Machine first = group.leader();
+        first.replica.standAgain();
+        group.run(0);
+        group.stepUntil("its vote", () -> group.machine(1).replica.term() == first.replica.term());
+        hang(first);
+
+        assertThat(group.commit(1)).isLessThan(10_000);
+    }
+
+    private static void hang(Machine machine) {
+        setSyncSeconds(machine, TimeUnit.DAYS.toSeconds(1));
+    }
+
     private void hangThird(int batches, int millis) {
         group.run(2000);
-        setSyncSeconds(third, TimeUnit.DAYS.toSeconds(1));
+        hang(third);
         group.commit(batches);
         group.run(millis);
     }
