@@ -9,6 +9,9 @@ If not, nothing is changed. RocksDB's best-efforts recovery was the alternative,
 
 Beside it, RocksDB reports a failure to open `CURRENT` as a bad option, which counted as damage: a sound checkpoint would have been discarded and refilled. Such words now count as a failing disk, which is tried again.
 
+The first form of this fix also took a write back as the checkpoint was opened, without asking whether the log followed. One bad read there, or one failed `stat`, which passed for an empty file, would have
+deleted the last write of a sound checkpoint for good, and the replica would have served the older rows. Now only the write that the inspection left out can be taken back, and a failed `stat` is tried again.
+
 **Cost.** Each opening of a checkpoint reads its list of tables once more.
 
 **Test.** `RocksCheckpointTest`.

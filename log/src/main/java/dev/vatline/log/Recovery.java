@@ -168,6 +168,7 @@ final class Recovery {
         // This makes what was read of it durable, so it comes before any of the log is deleted.
         if (hasCheckpoint()) {
             requireSameMark();
+            storage.checkpoints().takeBackTo(folder.folder(CHECKPOINT_PREFIX + generation), mark.position());
             saved = SavedRows.load(openCheckpoint(generation), mark, tuning);
         }
         files.adopt(generation, pledge, salt);

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,12 @@ public interface Checkpoints {
 
     /** Reads every byte, to find out whether the disk can. Changes nothing. */
     void readThrough(Disk folder);
+
+    /**
+     * Takes back a last write that is damaged, if that leaves the checkpoint where {@link #inspect} found it. The caller must
+     * have the log from there on. Only a store whose writes can fail in that way has anything to do.
+     */
+    default void takeBackTo(Disk folder, LogPosition inspected) {}
 
     /** An empty folder is an empty checkpoint. <b>This makes final what {@link #inspect} found</b>, and deletes unlisted tables. */
     Checkpoint open(Disk folder);

@@ -1,6 +1,7 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Rows.Row;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
@@ -102,7 +103,7 @@ final class RocksCheckpoint implements Checkpoint {
                 new RocksCheckpoint(folder, shared, RocksDB.openReadOnly(shared, list.toString()))) {
             for (LiveFileMetaData listed : checkpoint.database.getLiveFilesMetaData()) {
                 String name = Path.of(listed.fileName()).getFileName().toString();
-                if (!tables.remove(name) || folder.path().resolve(name).toFile().length() != listed.size()) {
+                if (!tables.remove(name) || size(folder, name) != listed.size()) {
                     throw new DamageException("the checkpoint in " + folder + " lacks all or part of " + name);
                 }
             }
@@ -112,13 +113,20 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
-    static RocksCheckpoint open(RealDisk folder, Options shared) {
+    static void takeBackTo(RealDisk folder, Options shared, LogPosition inspected) {
         try {
             inspect(folder, folder.path(), shared);
         } catch (DamageException damage) {
-            rollback(folder, shared, damage).manifest.install();
+            Rollback rollback = rollback(folder, shared, damage);
+            if (!rollback.mark.position().equals(inspected)) {
+                throw damage;
+            }
+            rollback.manifest.install();
             LOGGER.warn("Took back the last write of a checkpoint, which the log repeats: {}", damage.getMessage());
         }
+    }
+
+    static RocksCheckpoint open(RealDisk folder, Options shared) {
         Drafts.delete(folder);
         boolean hasTables = !tables(folder).isEmpty();
         if (!hasTables) {
@@ -200,6 +208,16 @@ final class RocksCheckpoint implements Checkpoint {
         } catch (RocksDBException e) {
             // It was cancelled, or it met trouble that the next write will report.
             LOGGER.debug("A compaction in {} ended early", folder, e);
+        }
+    }
+
+    /** A size that cannot be read must not pass for a table that is cut short. */
+    private static long size(RealDisk folder, String name) {
+        Path file = folder.path().resolve(name);
+        try {
+            return Files.size(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + file + ": " + e, e);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.SlowDisk;
@@ -44,6 +45,11 @@ public final class RocksCheckpoints implements Checkpoints {
                 }
             }
         }
+    }
+
+    @Override
+    public void takeBackTo(Disk folder, LogPosition inspected) {
+        RocksCheckpoint.takeBackTo(real(folder), options(), inspected);
     }
 
     @Override

@@ -130,12 +130,37 @@ final class RocksCheckpointTest {
         assertThat(new RocksCheckpoints().inspect(disk)).isEqualTo(new Checkpoints.Contents(older, true));
         assertThat(disk.list()).isEqualTo(files);
         for (int opening = 0; opening < 2; opening++) {
+            new RocksCheckpoints().takeBackTo(disk, older.position());
             try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
                 assertThat(Mark.of(checkpoint)).isEqualTo(older);
                 assertThat(checkpoint.get(new byte[] {1})).containsExactly(1);
                 assertThat(checkpoint.get(new byte[] {2})).isNull();
             }
         }
+    }
+
+    /** The log before the last write may be gone, and only the caller knows. */
+    @Test
+    void aLastWriteThatLooksDamagedOnlyAfterItsInspectionIsKept() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        Mark older = new Mark(new LogPosition(5, 1), Members.founders(List.of(0)), new BitSet());
+        Mark newer = new Mark(new LogPosition(9, 1), older.members(), new BitSet());
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(List.of(older.toCell()));
+            checkpoint.write(List.of(newer.toCell()));
+        }
+        Path last = folder.resolve(disk.list().stream()
+                .filter(name -> name.endsWith(".sst"))
+                .toList()
+                .getLast());
+        byte[] bytes = Files.readAllBytes(last);
+
+        Files.write(last, new byte[bytes.length]);
+        assertThatThrownBy(() -> new RocksCheckpoints().takeBackTo(disk, newer.position()))
+                .isInstanceOf(DamageException.class);
+        assertThatThrownBy(() -> new RocksCheckpoints().open(disk).close()).isInstanceOf(DamageException.class);
+        Files.write(last, bytes);
+        assertThat(new RocksCheckpoints().inspect(disk).mark()).isEqualTo(newer);
     }
 
     @Test
