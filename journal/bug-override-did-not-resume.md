@@ -19,6 +19,6 @@ Letting the best replica simply append the new members would be shorter, but it 
 This also mends a guest's or learner's counting as the copy in another region. It has to count, or a dead voter in that region could never be replaced. If the leader's region is then lost, most voters are gone, and
 the override used to ignore that copy. Now it is the best log.
 
-**Cost.** An override takes up to three seconds longer. It can leave a kernel on one disk until another replica joins. If it is given while the last two voters are only cut off from each other, both may go on.
+**Cost.** An override takes up to three seconds longer. It can leave a kernel on one disk until another replica joins. It must not be given to [both sides of a cut](bug-override-split-a-kernel.md).
 
 **Tests.** `SurvivorsTest`, `OverrideTest`, and the scenario `survivors.txt`.

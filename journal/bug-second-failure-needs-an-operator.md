@@ -12,6 +12,9 @@
 A's disk, B's disk and B's memory are the same in both, and C says nothing. Going on loses a commit in the second. So each of A and B can be allowed either to go on with C or to restart without C, and not both.
 The keepers could be a witness, but in a cluster of three nodes they are these same machines, in the same state.
 
+So the argument holds only where the keepers fail with the kernel's nodes. Elsewhere a rule does exist: A goes on with C only once the keepers have committed that, and a replica that restarts without C asks them.
+What they remember today will not do, since it is up to three seconds old and names no members. That rule was not built.
+
 **Which outage is kept.** Each takes one lasting failure and one passing one:
 
 | Rule | Needs an operator when | Exposed for |

@@ -132,6 +132,10 @@ final class Member {
         return log.position(writer.syncedIndex());
     }
 
+    boolean hasSeenCommit() {
+        return writer.commitIndex() > 0;
+    }
+
     boolean isAlone() {
         return term != null
                 && log.members().all().size() == 1
@@ -279,7 +283,7 @@ final class Member {
     }
 
     void skipTerms(int after) {
-        raft.skipTo(Pledge.termAfterOverride(Math.max(after, raft.term())));
+        raft.skipTo(Pledge.termAfterOverride(Math.max(after, raft.term()), context.self()));
         advance();
     }
 

@@ -202,7 +202,7 @@ final class OpenReplica implements Replica {
             floor.override();
             floor.settleFor(waiting.gate());
             waiting.recovery().keepDamage();
-            pass(waiting, waiting.pledge().afterOverride());
+            pass(waiting, waiting.pledge().afterOverride(context.self()));
             return true;
         }
         if (phase instanceof Serving(Member member) && member.mayBeOverridden()) {
@@ -377,7 +377,7 @@ final class OpenReplica implements Replica {
         scope.close(then);
         if (ended instanceof Serving(Member member)) {
             memory = new Memory(member.pledge(), member.synced());
-            if (member.status().commitIndex() > 0) {
+            if (member.hasSeenCommit()) {
                 context.wishes().begin();
             }
             member.stop();

@@ -13,6 +13,7 @@ public record Pledge(int term, int vote, boolean isImpaired) {
     public static final Pledge BLANK = new Pledge(0, -1, true);
 
     private static final int UNHEARD_TERMS = 100_000;
+    private static final int TERMS_APART = 100;
 
     public static Pledge decode(Decoder in) {
         return new Pledge(in.count(), in.count() - 1, in.flag());
@@ -26,12 +27,13 @@ public record Pledge(int term, int vote, boolean isImpaired) {
      * Skips the terms that absent members may have led unheard. If one of them returned, its entries could not be told from
      * others of the same term and index. Term zero stays, since it shows that a group is new.
      */
-    public Pledge afterOverride() {
-        return term == 0 ? this : new Pledge(termAfterOverride(term), -1, isImpaired);
+    public Pledge afterOverride(int member) {
+        return term == 0 ? this : new Pledge(termAfterOverride(term, member), -1, isImpaired);
     }
 
-    public static int termAfterOverride(int term) {
-        return term == 0 ? 0 : term + UNHEARD_TERMS;
+    /** Each member skips to a term of its own, in case it is only cut off from another that is overridden too. */
+    public static int termAfterOverride(int term, int member) {
+        return term == 0 ? 0 : term + UNHEARD_TERMS + member * TERMS_APART;
     }
 
     /** Whether only an override can have come between two terms. */

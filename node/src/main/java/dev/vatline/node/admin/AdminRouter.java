@@ -83,7 +83,7 @@ public final class AdminRouter {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
-            case AdminRequest.OverrideGate order -> askGroup(new Signed(who, order), order.group(), reply);
+            case AdminRequest.OverrideGate order -> override(order, who, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
                 askGroup(
@@ -148,6 +148,19 @@ public final class AdminRouter {
                 finish(entry.getKey(), null);
             }
         }
+    }
+
+    private void override(AdminRequest.OverrideGate order, String who, Consumer<AdminReply> reply) {
+        int group = order.group();
+        Seat seat = self.charter().seat(group);
+        ask(
+                new AdminRequest.Status(),
+                seat == null ? List.of() : seat.holders(),
+                this::reports,
+                status -> OverrideCheck.objection(group, ((AdminReply.Reports) status).nodes(), self::nameOf)
+                        .ifPresentOrElse(
+                                objection -> reply.accept(new AdminReply.Refused(objection)),
+                                () -> askGroup(new Signed(who, order), group, reply)));
     }
 
     private List<Integer> everyone() {

@@ -29,15 +29,46 @@ final class DamagedFounderTest {
         group.awaitHealth();
     }
 
+    /** Two nodes have heard nothing from the keepers since the group was new. One of them has seen it commit. */
+    @Test
+    void aWordThatIsOutOfDateDoesNotFoundTheGroupAgain() {
+        Machine second = group.machine(1);
+        group.isolate(2);
+        group.machines.forEach(Machine::start);
+        group.machines.forEach(machine -> machine.replica.setMajorityMayFound(true));
+        group.commit(1);
+        group.run(5000);
+        group.isolate(0);
+        group.run(5000);
+        assertThat(second.status().awaited()).containsExactly(0);
+
+        second.disk.failSyncs(true);
+        second.replica.skipTerms(0);
+        group.run(100);
+        second.disk.failSyncs(false);
+        truncateLog(second);
+        group.blocked.removeAll(List.of(List.of(1, 2), List.of(2, 1)));
+        group.run(10_000);
+        assertThat(group.machines).noneMatch(Machine::hasLostCommits);
+
+        group.blocked.clear();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    private static void truncateLog(Machine machine) {
+        Disk folder = machine.disk.storage().disk().folder("replica-7");
+        try (Disk.File file = folder.open("log-1-1")) {
+            file.truncate(3);
+        }
+    }
+
     private void damageTheFirstToJoin() {
         group.blocked.addAll(List.of(List.of(1, 2), List.of(2, 1)));
         group.machines.forEach(Machine::start);
         group.run(1000);
         group.machines.forEach(Machine::losePower);
-        Disk folder = group.machine(0).disk.storage().disk().folder("replica-7");
-        try (Disk.File file = folder.open("log-1-1")) {
-            file.truncate(3);
-        }
+        truncateLog(group.machine(0));
         group.blocked.clear();
         group.machines.forEach(Machine::start);
         group.run(3000);

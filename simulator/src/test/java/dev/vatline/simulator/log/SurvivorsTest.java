@@ -170,6 +170,30 @@ final class SurvivorsTest {
         assertThat(group.leader()).isSameAs(source);
     }
 
+    /** The operator was wrong, and one side's commits are lost. The two histories must still not be mixed. */
+    @Test
+    void twoSidesThatWereEachOverriddenEndWithOneHistory() {
+        group.machine(2).destroy();
+        group.run(6000);
+        group.isolate(0);
+        group.run(6000);
+        override();
+        group.run(6000);
+        for (Machine side : group.machines.subList(0, 2)) {
+            assertThat(side.leadership).isNotNull();
+            for (int batch = 0; batch < 3; batch++) {
+                side.write();
+            }
+            group.run(100);
+            group.ledger.acceptLoss();
+        }
+
+        group.blocked.clear();
+        group.machine(2).start();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
     private void startWithTwoVotersInTheEast() {
         group = new Group(1, 3, 4, LogTuning.TINY);
         group.regions = List.of("east", "east", "west", "west");

@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -14,6 +15,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,32 @@ class OverrideTest {
         drainUntilVoters("east-0", 2);
         world.nodes().get(world.map().kernel(0).replicas().getFirst()).destroy();
 
+        assertOverrideResumesService();
+    }
+
+    /** The operator's node reaches both, so one command would let each go on alone. */
+    @Test
+    void itIsRefusedWhileTheLastTwoVotersAreOnlyCutOffFromEachOther() {
+        start(World.plan().start());
+        List<SimulatedNode> holders = world.map().kernel(0).replicas().stream()
+                .map(world.nodes()::get)
+                .toList();
+        holders.get(2).destroy();
+        world.run(Duration.ofSeconds(6));
+        world.network()
+                .partition(
+                        List.of(holders.get(0).host()), List.of(holders.get(1).host()));
+        world.run(Duration.ofSeconds(15));
+
+        AdminReply reply = new Operator(world, "south").ask(new AdminRequest.OverrideGate(0));
+        world.run(Duration.ofSeconds(10));
+        assertThat(holders.subList(0, 2))
+                .noneMatch(node ->
+                        node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
+        assertThat(reply.toString())
+                .contains("Refused", holders.get(0).name(), holders.get(1).name());
+
+        holders.get(1).crash();
         assertOverrideResumesService();
     }
 
