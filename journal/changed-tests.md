@@ -240,3 +240,16 @@ Someone who wrote none of them read each one.
 | `SessionsTest` uses up the first lease before it starts on the second | Skipping a lease is now refused. It still demands a third lease, and now also that none came early | Stricter |
 | The rig's client knows its own objects by a set | A new process can get lower numbers than its predecessor's, so the old rule was wrong. The set is exact | As strict |
 | `WindowTest` gives `widen` a time | The signature changed. The assertions are the same | As strict. The checker's own change |
+
+## Changes that came with the fixes to `abandon`
+
+Someone who wrote none of them read each one, and the oracle's rules for losses as a whole.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| The oracle's `LossReach` | It excuses a reference only if a vat that may be lost had a part in it. The release excused the whole run. Order is still demanded of excused calls | Stricter. But a vat that was ever sent to a lost kernel counts as lost for the whole run, so a one-way call to it could vanish unnoticed |
+| The oracle's `Survivors` | It only adds violations. It sees no client's call, and none on a promise | Stricter |
+| Runs that abandon take one more survey before their tables must be empty | It fails the run on any repair of a count, a credit or a wait. It is applied only if it lets go of a broken promise's entry | **Looser in that entry alone**, which does stay until `abandon` is run again |
+| That survey allows renewals, and the final lookups come after `--renew` | Either could hide a stranded name. A trial allowed neither, and aimed half its losses at merges. Its first 1,800 runs passed | Nothing was hidden |
+| `RegistryTest` expects two pushes after a failed first round, not none | With none, kernels kept the refused version. It also demands that they get the old one alone | The test was wrong. Stricter |
+| `ApiVoice` reads a failure through a void view | A view of the wrong type now fails by design. The oracle still compares the outcome itself | As strict |

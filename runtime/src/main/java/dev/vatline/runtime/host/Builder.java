@@ -43,20 +43,21 @@ record Builder(
 
     Remote build(Order order) {
         Promise<Void> earlier = fetching.get(order.program());
-        return earlier == null ? fetchAndBuild(order) : waits.after(earlier).fetchedForAnother(order, earlier);
+        return earlier == null
+                ? fetchAndBuild(order)
+                : waits.after(earlier).fetchedForAnother(order, shardKernel(order.name()));
     }
 
     /** That fetch began before this order came, so the program may have been deployed since it failed. */
-    Remote fetchedForAnother(Order order, Promise<Void> program) {
-        endFetch(order.program());
-        return fetchAndBuild(order);
+    Remote fetchedForAnother(Order order, int asker) {
+        return fetchedFor(order, Promise.done(), asker);
     }
 
     private Remote fetchAndBuild(Order order) {
         String program = order.program();
         Promise<Void> fetch = fetch(program);
         if (fetch != null) {
-            return waits.after(fetch).fetched(order, fetch);
+            return waits.after(fetch).fetchedFor(order, fetch, shardKernel(order.name()));
         }
         TurnScope scope = hosts.scope();
         NameHandle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
@@ -73,13 +74,21 @@ record Builder(
     }
 
     Remote fetched(Order order, Promise<Void> program) {
+        return fetchedFor(order, program, shardKernel(order.name()));
+    }
+
+    /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */
+    Remote fetchedFor(Order order, Promise<Void> program, int asker) {
         endFetch(order.program());
+        if (hosts.topology().isAbandoned(asker)) {
+            return Promise.failed(new Refusals.NoSuchPlace("kernel " + asker + " has been abandoned"));
+        }
         return program.succeeded() ? fetchAndBuild(order) : program;
     }
 
     /** If the shard that asked is lost, nothing else would hold the root until the vat has been given its name again. */
     Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
-        boolean isShardLost = hosts.topology().isAbandoned(hosts.topology().kernelOfShard(hosts.shardNumber(name)));
+        boolean isShardLost = hosts.topology().isAbandoned(shardKernel(name));
         return isShardLost && construction.succeeded()
                 ? waits.after(Relisting.REPAIR_POLL).constructedAs(name, root, construction)
                 : constructed(root, construction);
@@ -124,6 +133,10 @@ record Builder(
     /** The shard's reference was broken, and has come as a failure. */
     private static Promise<Void> broken(Remote root) {
         return Promise.failed(Promise.of(root).failure().orElseThrow());
+    }
+
+    private int shardKernel(String name) {
+        return hosts.topology().kernelOfShard(hosts.shardNumber(name));
     }
 
     /** Leaves one that has been started since. */

@@ -65,7 +65,7 @@ interface HostSteps {
 
     Promise<Void> unregistered(String name, Promise<Void> demolished);
 
-    Remote fetchedForAnother(Order order, Promise<Void> program);
+    Remote fetchedForAnother(Order order, int asker);
 
     Remote registered(String name, Promise<Remote> built);
 
@@ -74,7 +74,10 @@ interface HostSteps {
     /** Only format 1 saved this. */
     Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order);
 
+    /** Only formats 1 and 2 saved this. */
     Remote fetched(Order order, Promise<Void> program);
+
+    Remote fetchedFor(Order order, Promise<Void> program, int asker);
 
     Remote constructedAs(String name, Remote root, Promise<Remote> construction);
 

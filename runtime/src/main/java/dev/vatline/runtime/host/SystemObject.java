@@ -357,8 +357,13 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Remote fetchedForAnother(Order order, Promise<Void> program) {
-        return builder().fetchedForAnother(order, program);
+    public Remote fetchedFor(Order order, Promise<Void> program, int asker) {
+        return builder().fetchedFor(order, program, asker);
+    }
+
+    @Override
+    public Remote fetchedForAnother(Order order, int asker) {
+        return builder().fetchedForAnother(order, asker);
     }
 
     @Override

@@ -1,0 +1,77 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.kernel.Settings;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.abandon.Site.Book;
+import dev.vatline.simulator.programs.ShopJars;
+import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.Packed;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A lost shard's request still waits in a survivor when the repairs have ended. */
+class LongWaitsTest {
+    private static final Duration KEY_LIFETIME = Duration.ofMinutes(1);
+
+    @Test
+    void anOrderThatWaitedForItsProgramLeavesNoVatWithoutAName() {
+        Site site = new Site(World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .loadTime(Duration.ofSeconds(40))
+                .start());
+        String program = site.nameInShard(0);
+        String name = site.nameInShard(2);
+        Blueprint shop = Blueprint.of("Shop").fromProgram(program).onKernel(1);
+        site.client.await(site.client.frontDesk().deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        List<Till> orders = List.of(
+                site.client.create(name, Till.class, shop), site.client.create(site.nameInShard(1), Till.class, shop));
+        site.world.run(Duration.ofSeconds(1));
+
+        site.abandonTheSouth();
+        site.world.settle();
+
+        assertThat(orders.stream().map(Promise::of).map(site::failureOf)).containsExactly("Abandoned", "");
+        assertThat(site.world.census().vats()).isOne();
+        site.client.await(site.client.create(name, Till.class, shop));
+    }
+
+    @Test
+    @ExpectedToFail("nothing says that a waiting call had a key, so the refusals end a lifetime after the repairs")
+    void aLostKeyIsRefusedForAsLongAsItsCallWaits() {
+        Site site = new Site(World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, KEY_LIFETIME.toMillis()))
+                .start());
+        String name = site.nameInShard(0);
+        Book book = site.book(name, 0);
+        // The messages are ["whenOpen"] and ["write", "paid"].
+        List<Packed> chain = List.of(message("81687768656e4f70656e"), message("826577726974656470616964"));
+        site.client.await(site.client.frontDesk().callOnce(site.nameInShard(2), "same", name, chain));
+        site.world.settle();
+        site.abandonTheSouth();
+        site.world.run(KEY_LIFETIME.multipliedBy(2));
+
+        site.failureOf(site.client.frontDesk().callOnce(site.nameInShard(2), "same", name, chain));
+        site.world.settle();
+        book.open();
+        book.open();
+        site.world.settle();
+
+        assertThat(site.client.await(book.write("last"))).containsExactly("paid", "last");
+    }
+
+    private static Packed message(String hex) {
+        return new Packed(HexFormat.of().parseHex(hex), List.of());
+    }
+}
