@@ -253,3 +253,13 @@ Someone who wrote none of them read each one, and the oracle's rules for losses 
 | That survey allows renewals, and the final lookups come after `--renew` | Either could hide a stranded name. A trial allowed neither, and aimed half its losses at merges. Its first 1,800 runs passed | Nothing was hidden |
 | `RegistryTest` expects two pushes after a failed first round, not none | With none, kernels kept the refused version. It also demands that they get the old one alone | The test was wrong. Stricter |
 | `ApiVoice` reads a failure through a void view | A view of the wrong type now fails by design. The oracle still compares the outcome itself | As strict |
+
+## Programs, upgrades and isolation
+
+The changes were read by someone who did not make them.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `LibrariesTest` runs alone, and it and `Versions` run turns through `codeOf` | A node does so too. No assertion changed | As strict |
+| `LibrariesTest` has a host refuse a static cache, not the loader | The message is the same, and `deploy` takes that path | Stricter |
+| `RegistryTest` counts the jars only in `install` messages | A push now also sends the program's history. It still demands two messages of one jar | As strict |
