@@ -47,6 +47,12 @@ public interface Kernel {
     /** Says that packets to a peer may have been lost, so that they go again without waiting for a timeout. */
     void routeChanged(int peer);
 
+    /**
+     * Says that its rows may lack commits that peers have seen. Each link then sends no frame until its peer has said how
+     * many it has had, since new ones would hide the loss and be dropped as repeats.
+     */
+    void doubtLinks();
+
     /** Starts a client's connection. Its number must be higher than that of every earlier one. */
     void clientConnected(long connection, Principal principal);
 

@@ -122,6 +122,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public void doubtLinks() {
+        protocol.links.doubt();
+    }
+
+    @Override
     public void clientConnected(long connection, Principal principal) {
         hosting.clients.connected(connection, principal);
     }

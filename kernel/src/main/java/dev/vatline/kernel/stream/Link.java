@@ -57,6 +57,9 @@ final class Link {
     private long owedSinceMillis = NEVER;
     private long silentSinceMillis = NEVER;
 
+    /** Until a peer that is doubted has been heard: the last frame that had been sealed before. */
+    private long doubtedAfter = NEVER;
+
     private int probes;
     private boolean owesReport;
     private boolean asks;
@@ -84,6 +87,15 @@ final class Link {
 
     long dueMillis() {
         return Math.min(transmitMillis, probeMillis);
+    }
+
+    void doubt() {
+        doubtedAfter = Math.min(doubtedAfter, outbox.sealed());
+    }
+
+    /** The last frame that the peer can rightly have had. */
+    long mostSent() {
+        return Math.min(doubtedAfter, outbox.sealed());
     }
 
     /** How long frames have waited with no acknowledgment of any. */
@@ -124,6 +136,7 @@ final class Link {
 
     void heard(Packet packet, long nowMillis) {
         isSilent = false;
+        doubtedAfter = NEVER;
         silentSinceMillis = NEVER;
         heard(packet.report(), nowMillis);
         stuck = packet.stuck() != null
@@ -262,12 +275,16 @@ final class Link {
 
     /** Light flows may borrow from later grants when heavy ones have used the window, or they would wait for a round trip. */
     private boolean maySendShared() {
-        return outbox.unsent.hasShared() && (hasRoom() || (!isOverdrawn && !isSilent && outbox.unsent.isSharedLight()));
+        return outbox.unsent.hasShared() && (hasRoom() || (!isOverdrawn && !awaitsPeer() && outbox.unsent.isSharedLight()));
+    }
+
+    private boolean awaitsPeer() {
+        return isSilent || doubtedAfter != NEVER;
     }
 
     private boolean hasRoom() {
         long cost = flight.cost();
-        return !isSilent
+        return !awaitsPeer()
                 && cost < windowBytes
                 && (cost < grants.allowanceBytes()
                         || flight.totalCost() < settings.caps().leavingBytes());

@@ -60,6 +60,7 @@ public final class Links {
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nowMillis;
+    private boolean isInDoubt;
 
     /** @param waitingWork how many turns and other tasks could run now */
     public Links(
@@ -306,11 +307,11 @@ public final class Links {
             opened.add(isNew(peer, chunk) ? arrivedChunks.open(peer, chunk) : List.of());
         }
         Link link = link(peer);
-        if (packet.report().highest() > link.outbox.sealed() || packet.acknowledged() > gate.received(peer)) {
+        if (packet.report().highest() > link.mostSent() || packet.acknowledged() > gate.received(peer)) {
             throw new LostHistoryException("kernel " + peer + " has had "
                     + packet.report().highest() + " frames from kernel "
                     + self + " and has been told that " + packet.acknowledged() + " of its own arrived, but kernel "
-                    + self + " remembers " + link.outbox.sealed() + " and " + gate.received(peer));
+                    + self + " remembers " + link.mostSent() + " and " + gate.received(peer));
         }
         link.heard(packet, nowMillis);
         if (abandonments.releaseReport(peer, link.outbox.acknowledged())) {
@@ -328,6 +329,12 @@ public final class Links {
             link(peer).oweReport(nowMillis, false);
             touch(link(peer));
         }
+    }
+
+    /** Has every link wait for its peer's word, before it sends a frame. */
+    public void doubt() {
+        isInDoubt = true;
+        links.values().forEach(Link::doubt);
     }
 
     public void routeChanged(int peer) {
@@ -456,6 +463,9 @@ public final class Links {
             Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
+            if (isInDoubt) {
+                link.doubt();
+            }
         }
         return link;
     }

@@ -1,6 +1,7 @@
 package dev.vatline.node.replica;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.Output;
@@ -380,6 +381,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void open(Leadership finality) {
         driver = leaders.startKernel(group, finality, loop, this, recorders.get());
+        if (Replica.isOverrideBetween(0, term)) {
+            driver.tell(Kernel::doubtLinks);
+        }
         tellOfGone();
         started();
         placeWaitingClients();

@@ -2,21 +2,67 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an override has given up is never held against its kernel again. */
 class OverriddenPastTest {
+    interface Diary extends Remote {
+        void write(String line);
+
+        Promise<String> read();
+    }
+
+    static final class Book extends Durable<Void> implements Diary {
+        private String text = "";
+
+        @Override
+        public void write(String line) {
+            text += line;
+        }
+
+        @Override
+        public Promise<String> read() {
+            return Promise.of(text);
+        }
+    }
+
+    interface Scribe extends Remote {
+        Promise<Boolean> dictate(String line);
+    }
+
+    static final class Typist extends Durable<Void> implements Scribe {
+        private final Diary diary;
+
+        Typist(Diary diary) {
+            this.diary = diary;
+        }
+
+        @Override
+        public Promise<Boolean> dictate(String line) {
+            diary.write(line);
+            return Promise.of(true);
+        }
+    }
+
     private static final int WESTERN = 3;
     private static final int LOST_CALLS = 40;
     private static final Duration A_WHILE = Duration.ofSeconds(15);
@@ -89,6 +135,77 @@ class OverriddenPastTest {
         assertThat(override()).isEqualTo(new AdminReply.Done());
         assertThat(count(LOST_CALLS + 2)).isEqualTo(LOST_CALLS + 2);
         assertGoesOnServing();
+    }
+
+    @Test
+    void aCallThatIsGivenALostOnesNumberIsNotDroppedInSilence() {
+        Supplier<String> diary = giveUpAOneWayCall();
+        dictate("after");
+
+        assertArrivedOrStopped(diary);
+    }
+
+    @Test
+    @ExpectedToFail("a new leader cannot tell the frames that its predecessor held back from those that were sent")
+    void norIsItIfTheLeaderChangesBeforeThePeerIsHeard() {
+        Supplier<String> diary = giveUpAOneWayCall();
+        Cut cut = world.isolate("west");
+        dictate("after");
+        world.leaderOf(kernel).crash();
+        world.run(A_WHILE);
+        cut.mend();
+        world.run(A_WHILE);
+
+        assertArrivedOrStopped(diary);
+    }
+
+    @Test
+    void linksGoOnAfterOneThatLostNothing() {
+        world = World.plan().regions("east").start();
+        region = "east";
+        Traffic traffic = new Traffic(world);
+        world.node("east-2").crash();
+        world.node("east-1").crash();
+        world.node("east-1").restart();
+        world.run(A_WHILE);
+        for (int each : world.kernelIds()) {
+            kernel = each;
+            assertThat(override()).isEqualTo(new AdminReply.Done());
+        }
+        world.run(A_WHILE);
+        world.heal();
+        world.injectFaults(EnumSet.of(Fault.WEATHER, Fault.RESET, Fault.CRASH), Duration.ofSeconds(1));
+        world.run(A_WHILE);
+        world.heal();
+
+        traffic.finish();
+    }
+
+    /** Returns what reads the diary, which has had that call. */
+    private Supplier<String> giveUpAOneWayCall() {
+        start(3, WESTERN, "west");
+        Client reader = world.clientProcess("reader", "east", options -> options.onKernel(0)).client();
+        Diary diary = reader.await(reader.create("fund", Diary.class, Blueprint.of(Book.class).onKernel(0)));
+        reader.await(reader.create("aide", Scribe.class, Blueprint.of(Typist.class, diary).onKernel(kernel)));
+        world.settle();
+        Map<SimulatedNode, Image> old = saveDisks();
+        dictate("before");
+        putBack(old);
+        override();
+        return () -> reader.await(diary.read());
+    }
+
+    private void assertArrivedOrStopped(Supplier<String> diary) {
+        assertThat(!serves() || diary.get().endsWith("after"))
+                .as("the call has arrived, or its kernel has stopped")
+                .isTrue();
+    }
+
+    private void dictate(String line) {
+        try (Client client = client()) {
+            client.await(client.lookup("aide", Scribe.class).dictate(line));
+        }
+        world.run(A_WHILE);
     }
 
     /** The vat's name is listed by its own kernel, which therefore has no link. */
