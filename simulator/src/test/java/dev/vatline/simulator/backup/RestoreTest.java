@@ -13,6 +13,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
@@ -35,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restored cluster has, and the backups and clusters that are refused. */
 class RestoreTest {
@@ -131,6 +133,37 @@ class RestoreTest {
                 (AdminReply.Reports) restored.await(restored.operator("east").ask(new AdminRequest.Status())));
         assertThat(health.isServing()).isFalse();
         assertThat(health.problems()).anyMatch(problem -> problem.contains("run `vatline restore`"));
+    }
+
+    @Test
+    void norDoesOneThatLosesItsDisksAfterTheRestore() {
+        World restored = plan().restoring(Backups.take(world, folder)).start();
+
+        restored.nodesIn("west").forEach(SimulatedNode::destroy);
+        restored.heal();
+        restored.run(Duration.ofSeconds(10));
+
+        assertThat(restored.nodesIn("west")).allMatch(node -> node.drivers().isEmpty());
+        Health health = new Health(
+                (AdminReply.Reports) restored.await(restored.operator("east").ask(new AdminRequest.Status())));
+        assertThat(health.isServing()).isFalse();
+        assertThat(health.problems()).anyMatch(problem -> problem.contains("has lost history"));
+    }
+
+    @Test
+    @ExpectedToFail("nothing that a restore reads knows of what came after its backup")
+    void aTokenThatWasRevokedAfterTheBackupStaysRevoked() {
+        Restore backup = Backups.take(world, folder);
+        Token successor = new Token("successor", Tokens.digest("another secret"), Grant.everything("successor"));
+        for (Amendment amendment : List.of(new Amendment.Issue(successor), new Amendment.Revoke("admin"))) {
+            var _ = world.operator("east").ask(new AdminRequest.Amend(amendment));
+            world.run(Duration.ofSeconds(2));
+        }
+        World restored = plan().restoring(backup).start();
+
+        assertThat(restored.node("east-0").charter().tokens())
+                .extracting(Token::digest)
+                .doesNotContain(Tokens.digest(World.TOKEN));
     }
 
     @Test

@@ -1,0 +1,60 @@
+package dev.vatline.node.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.Storage;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.platform.netty.NettyLoop;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which of node 0's processes node 1 will talk to, while it is connected to none. */
+class IncarnationsTest {
+    @TempDir
+    static Path folder;
+
+    @AutoClose
+    private final NettyLoop loop = NettyLoop.start("incarnations");
+
+    private final Self self = new Self(
+            "b",
+            Founding.charter(
+                    "test",
+                    new Layout(3, Placement.REGION, 1),
+                    Tokens.digest("secret"),
+                    Stream.of("a", "b", "c")
+                            .map(name -> new Founding.Founder(name, "east", new Address(name, 1)))
+                            .toList()));
+    private final Incarnations incarnations =
+            new Incarnations(self, 1, 1, new RestoreMarks(loop, new Storage(RealDisk.at(folder), null)));
+
+    @Test
+    void oneThatWasDisplacedStaysOut() {
+        assertTheFirstStaysOutAfter(32);
+    }
+
+    @Test
+    @ExpectedToFail("a node remembers only 32 displaced processes of each name")
+    void howeverManyHaveFollowedIt() {
+        assertTheFirstStaysOutAfter(33);
+    }
+
+    private void assertTheFirstStaysOutAfter(int successors) {
+        for (long number = 1; number <= 1 + successors; number++) {
+            assertThat(incarnations.meet(0, number, 0)).isNull();
+        }
+
+        assertThat(incarnations.meet(0, 1, 0)).isNotNull();
+        assertThat(incarnations.meet(0, 1, 1_000)).isNotNull();
+    }
+}
