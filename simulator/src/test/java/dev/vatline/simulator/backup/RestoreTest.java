@@ -13,7 +13,6 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;

@@ -184,9 +184,12 @@ class OverriddenPastTest {
     /** Returns what reads the diary, which has had that call. */
     private Supplier<String> giveUpAOneWayCall() {
         start(3, WESTERN, "west");
-        Client reader = world.clientProcess("reader", "east", options -> options.onKernel(0)).client();
-        Diary diary = reader.await(reader.create("fund", Diary.class, Blueprint.of(Book.class).onKernel(0)));
-        reader.await(reader.create("aide", Scribe.class, Blueprint.of(Typist.class, diary).onKernel(kernel)));
+        Client reader = world.clientProcess("reader", "east", options -> options.onKernel(0))
+                .client();
+        Diary diary = reader.await(
+                reader.create("fund", Diary.class, Blueprint.of(Book.class).onKernel(0)));
+        reader.await(reader.create(
+                "aide", Scribe.class, Blueprint.of(Typist.class, diary).onKernel(kernel)));
         world.settle();
         Map<SimulatedNode, Image> old = saveDisks();
         dictate("before");
