@@ -9,6 +9,9 @@ If not, nothing is changed. RocksDB's best-efforts recovery was the alternative,
 
 Beside it, RocksDB reports a failure to open `CURRENT` as a bad option, which counted as damage: a sound checkpoint would have been discarded and refilled. Such words now count as a failing disk, which is tried again.
 
+RocksDB's words for a missing file come from the system, in its language. Under a German locale a lost `CURRENT` or `MANIFEST` passed for a failing disk, so the replica tried again for ever and was never
+refilled. The folder is now checked for them. The other words that are matched are RocksDB's own.
+
 The first form of this fix also took a write back as the checkpoint was opened, without asking whether the log followed. One bad read there, or one failed `stat`, which passed for an empty file, would have
 deleted the last write of a sound checkpoint for good, and the replica would have served the older rows. Now only the write that the inspection left out can be taken back, and a failed `stat` is tried again.
 

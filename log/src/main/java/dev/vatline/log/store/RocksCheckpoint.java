@@ -109,6 +109,10 @@ final class RocksCheckpoint implements Checkpoint {
             }
             return new Checkpoints.Contents(Mark.of(checkpoint), !tables.isEmpty());
         } catch (RocksDBException e) {
+            // Its words for a missing file are the system's, which may be in any language.
+            if (RocksManifest.isMissing(folder)) {
+                throw new DamageException("the checkpoint in " + folder + " lacks its list of tables", e);
+            }
             throw translate(folder, e);
         }
     }

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 record RocksManifest(RealDisk folder, String name, byte[] shortened) {
     private static final String CURRENT = "CURRENT";
 
+    static boolean isMissing(RealDisk folder) {
+        return !folder.list().contains(currentName(folder));
+    }
+
     /** Null if the folder has no list that could be cut short. */
     static @Nullable RocksManifest withoutLastRecord(RealDisk folder) {
-        String name = new String(read(folder, CURRENT), StandardCharsets.US_ASCII).strip();
+        String name = currentName(folder);
         byte[] bytes = name.startsWith("MANIFEST-") ? read(folder, name) : new byte[0];
         return bytes.length == 0 ? null : new RocksManifest(folder, name, Arrays.copyOf(bytes, bytes.length - 1));
     }
@@ -42,6 +46,10 @@ record RocksManifest(RealDisk folder, String name, byte[] shortened) {
 
     void install() {
         folder.replace(name, shortened);
+    }
+
+    private static String currentName(RealDisk folder) {
+        return new String(read(folder, CURRENT), StandardCharsets.US_ASCII).strip();
     }
 
     private static byte[] read(RealDisk folder, String name) {

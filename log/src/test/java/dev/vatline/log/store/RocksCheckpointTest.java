@@ -177,6 +177,21 @@ final class RocksCheckpointTest {
         assertThatThrownBy(() -> new RocksCheckpoints().open(disk)).isInstanceOf(DamageException.class);
     }
 
+    /** RocksDB would say so in the system's language, and could not be told from a disk that fails. */
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST"})
+    void aMissingListOfTablesIsDamageInAnyLanguage(String kind) throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(rows(() -> new byte[] {1}));
+        }
+        Files.delete(find(disk, kind));
+
+        assertThatThrownBy(() -> new RocksCheckpoints().inspect(disk))
+                .isInstanceOf(DamageException.class)
+                .hasMessageContaining("lacks its list of tables");
+    }
+
     /** These are RocksDB's words when it cannot open CURRENT once, and twice. */
     @ParameterizedTest
     @ValueSource(
