@@ -263,3 +263,19 @@ The changes were read by someone who did not make them.
 | `LibrariesTest` runs alone, and it and `Versions` run turns through `codeOf` | A node does so too. No assertion changed | As strict |
 | `LibrariesTest` has a host refuse a static cache, not the loader | The message is the same, and `deploy` takes that path | Stricter |
 | `RegistryTest` counts the jars only in `install` messages | A push now also sends the program's history. It still demands two messages of one jar | As strict |
+
+## Changes that came with the fixes to clients and the gateway
+
+These were read by someone who wrote none of them.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `SessionsTest` no longer expects a key to be gone a second after a repeat | A repeat now renews the key. The test still pins the end of its life to the millisecond, after an answer and after a repeat | The product changed. As strict |
+| A scenario's client that was cut must throw `NotSaved` when it closes | Any other client must still close without a failure | Stricter |
+| The HTTP clients of the tests, the audit and the benchmarks follow redirects | No assertion changed, and a new test demands the 307 | As strict |
+| `WebPortIT`'s 30 large bodies have keys | The node gets the same bytes. Without keys each would be sent twice | As strict for memory. No test sends a large body through the redirect. That was tried once on real nodes, in an outage, and each ran once |
+| `AccessTest` refuses an administrator at `Attach`, not at the hello | Another token is still refused at its hello, and an administrator must get through | Stricter |
+| The kernel's test clients publish the labels that they inherit | Every old assertion is still there, and no call may come before that | Stricter |
+
+Two more changes came with that reading, and nobody else has checked them. Neither touches a size or an assertion. `WebPortIT`'s callers use ChaCha20, because without the
+optimising compiler AES took half of the bodies' deadline on two cores. `waiting.test.js` opens its 60 sockets one at a time.
