@@ -279,3 +279,13 @@ These were read by someone who wrote none of them.
 
 Two more changes came with that reading, and nobody else has checked them. Neither touches a size or an assertion. `WebPortIT`'s callers use ChaCha20, because without the
 optimising compiler AES took half of the bodies' deadline on two cores. `waiting.test.js` opens its 60 sockets one at a time.
+
+## The gate and the override
+
+Someone who did not make these changes read both forms and ran the new ones.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| The scenario `stand-in.txt` is now `survivors.txt`, and expects the voters [2, 3], not [1, 2, 3] | An override now drops the lost voter at once. Every old line is still compared exactly, and a new scenario demands the vote of every survivor | The old form was right for the old rule. Stricter |
+| `PacketsTest` and `ReturnToFounderTest` give an answer one more flag | No assertion changed, and the flag is set for the replicas that are at the gate | As strict |
+| `RocksCheckpointTest` asks for a write to be taken back before it opens the checkpoint | Opening no longer does that by itself. No assertion changed | The checker's own change |
