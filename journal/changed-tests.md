@@ -289,3 +289,15 @@ Someone who did not make these changes read both forms and ran the new ones.
 | The scenario `stand-in.txt` is now `survivors.txt`, and expects the voters [2, 3], not [1, 2, 3] | An override now drops the lost voter at once. Every old line is still compared exactly, and a new scenario demands the vote of every survivor | The old form was right for the old rule. Stricter |
 | `PacketsTest` and `ReturnToFounderTest` give an answer one more flag | No assertion changed, and the flag is set for the replicas that are at the gate | As strict |
 | `RocksCheckpointTest` asks for a write to be taken back before it opens the checkpoint | Opening no longer does that by itself. No assertion changed | The checker's own change |
+
+## Founding, restores and the real disk
+
+Someone who did not make these changes read both forms and ran the new ones, except `BackupIT`.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `RestoreTest` makes its unrestored kernels by restoring one region, where it wiped the other afterwards | The old form demanded advice to restore a kernel that had served since, which would mix two histories. But nothing else wiped a restored kernel | Right, but **narrowed, and restored** as a second test, which demands "has lost history" |
+| `BackupIT` expects `--check` to print another attempt than `backup`, and the refusal to name that command | Each check now draws an attempt. The backup's number and the last run of kernels must still match | Right. Slightly looser, since the rest of the line is not compared |
+| `PeerGuardTest` and `ChannelsTest` fill new fields | No assertion changed | As strict |
+| `DiskFaultsTest` also cuts the power | The simulator's fault had been spoiling a header, and now spoils the last frame | Stricter |
+| `RealDiskTest` waits for a checkpoint past entry 30, where it demanded one at once | Checkpoints are written in the background, and the first round's log is short without one. The wait fails if none comes | The test was wrong. The bounds are the same |
