@@ -13,6 +13,7 @@ may be an instant. There are two kinds of doubt:
 If no majority is found, and [no peer bears out its own time](bug-one-regions-clocks-moved-another.md), a node follows a peer whose agreed time is later, since elapsed time can stop but not run fast.
 
 **Cost.** A new leader's first turn waits for a round trip to its nearest peer, or for up to four seconds if none answers. A lone node takes no turn for up to 30 s after a sleep.
+In one run of the audit's `faults`, with three nodes and their callers on four busy cores, 84 such waits had a median of 31 ms, and the longest took 343 ms.
 
 **Left.** A machine that nobody replaces as leader, and whose clocks both stood still, goes by a stale time until its next round. Its keys and sessions are [safe](bug-wrong-clock-expired-keys.md).
 
