@@ -186,6 +186,12 @@ public final class VatRows {
             if (hasLeft && Space.of(key) == Space.EXPORTS) {
                 protocol.homes.noteDeparted(Key.of(key).major(), vat);
             }
+            if (!hasLeft && Space.of(key) == Space.CONTINUATIONS && !protocol.abandonments.isEmpty()) {
+                // Its source may have been lost between handing over this kept call and the cut.
+                protocol.transit.forget(Objects.requireNonNull(
+                                continuations.peek(vat, Key.of(key).minor()))
+                        .rest());
+            }
             write(vat, new CopiedRow(key, null), Homes.NOWHERE);
             return 0;
         });

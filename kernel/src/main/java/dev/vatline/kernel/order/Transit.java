@@ -101,6 +101,13 @@ public final class Transit {
         tickets.remove(ticket, 0);
     }
 
+    /** Removes a chain's tickets, and leaves its counts for a survey to find. A lost kernel may have given some up already. */
+    public void forget(@Nullable Steps steps) {
+        for (Steps rest = steps; rest != null; rest = rest.rest()) {
+            var _ = withAnswers(rest.first().copies());
+        }
+    }
+
     /** Takes copies out of transit, with each promise that has been answered meanwhile replaced by its answer. */
     List<Copy> collect(List<Copy> copies) {
         return steered(withAnswers(copies));
