@@ -7,7 +7,7 @@ reader of stored rows with the release's then found four more changes of the kin
 for an undone call, and a leaving vat's row. The saved folders had none of them.
 
 **Fix.** Blobs have spaces of their own. An old bundle is read from its chunks until it is acknowledged, and chunks that had half arrived are deleted and sent again. The two
-frames' new forms have new tags, and the row's new part may be absent.
+frames' new forms have new tags, and the row's new part may be absent. A kernel's rows and its backups now say format 2, so that an earlier release refuses them.
 
 **Cost.** None.
 

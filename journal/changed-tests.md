@@ -301,3 +301,14 @@ Someone who did not make these changes read both forms and ran the new ones, exc
 | `PeerGuardTest` and `ChannelsTest` fill new fields | No assertion changed | As strict |
 | `DiskFaultsTest` also cuts the power | The simulator's fault had been spoiling a header, and now spoils the last frame | Stricter |
 | `RealDiskTest` waits for a checkpoint past entry 30, where it demanded one at once | Checkpoints are written in the background, and the first round's log is short without one. The wait fails if none comes | The test was wrong. The bounds are the same |
+
+## Reproductions that were adapted
+
+The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.
+
+| Reproduction | Change | Why |
+|---|---|---|
+| POSTs with no key | They follow a 307 | Every such POST is now redirected once |
+| A clock after sleep | It waits 45 s for an answer, not 20 | A lone node now takes no turn for 30 s after its clock jumps. That is a cost of the fix. The checks of keys and timers are the same |
+| Shared statics | It keeps the result of its cache's `put` in a variable | The plain form is now refused at deployment |
+| A lost `open` in an evacuation | It restarts one kernel first | A move's published hint let the call go round the frozen route, so nothing was lost |

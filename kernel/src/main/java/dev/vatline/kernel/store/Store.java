@@ -18,8 +18,8 @@ import java.util.function.IntConsumer;
 
 /** A kernel's rows, its tables over them, and the two counters that never go back: names and time. */
 public final class Store {
-    /** The version of every format in {@link Space}. */
-    public static final int VERSION = 1;
+    /** The version of every format in {@link Space}. The first two releases wrote 1, all of whose forms are still read. */
+    public static final int VERSION = 2;
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
     private static final int FULL_BATCH_CHANGES = 5_000;
@@ -249,7 +249,7 @@ public final class Store {
 
     private void readHeader(Decoder in) {
         long version = in.number();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IllegalStateException(
                     "kernel " + kernel + " is stored in format " + version + ", and this release reads " + VERSION);
         }

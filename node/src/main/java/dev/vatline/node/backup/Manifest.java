@@ -73,7 +73,7 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
     }
 
     private static void require(Path file, String subject, long format, int known) {
-        if (format != known) {
+        if (format < 1 || format > known) {
             throw new BackupException(
                     "%s %s in format %d, and this release reads format %d".formatted(file, subject, format, known));
         }

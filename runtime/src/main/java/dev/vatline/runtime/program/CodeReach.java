@@ -10,6 +10,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
@@ -63,7 +64,9 @@ final class CodeReach {
                 .map(Class::descriptorString)
                 .collect(Collectors.joining("", "(", ")V"));
         Method constructor = new Method(SourceLines.nameOf(type), INIT_NAME, descriptor);
-        return isPlain(instructions(constructor)) ? PLAIN : fingerprint(List.of(constructor));
+        List<Instruction> code = instructions(constructor);
+        boolean mayChangeAnArray = descriptor.contains("[") && code.stream().anyMatch(CodeReach::mayWriteToAnArray);
+        return isPlain(code) && !mayChangeAnArray ? PLAIN : fingerprint(List.of(constructor));
     }
 
     /** Differs between versions if a conversion's code does. */
@@ -99,6 +102,12 @@ final class CodeReach {
             }
         }
         return fields;
+    }
+
+    private static boolean mayWriteToAnArray(Instruction instruction) {
+        return instruction instanceof ArrayStoreInstruction
+                || (instruction instanceof InvokeInstruction call
+                        && !call.owner().asInternalName().equals("java/lang/Record"));
     }
 
     /** It may check its parameters, but each goes into its field unchanged. */

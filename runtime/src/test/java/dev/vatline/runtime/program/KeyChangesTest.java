@@ -7,7 +7,6 @@ import dev.vatline.runtime.Jars;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table's rows are found only while its keys are made as they were. */
 class KeyChangesTest {
@@ -72,7 +71,6 @@ class KeyChangesTest {
     }
 
     @Test
-    @ExpectedToFail("a constructor that stores the very array that it was given counts as one that only checks")
     void soIsAChangeToAnArrayInPlace() {
         String key = "record Tag(byte[] bytes) { Tag { %s } } Table<Tag, Long> t = table();";
         Versions tags = new Versions(source(key.formatted(""), "", "0"));
