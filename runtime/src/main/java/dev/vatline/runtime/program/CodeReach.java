@@ -6,18 +6,26 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.RecordComponent;
@@ -65,7 +73,7 @@ final class CodeReach {
                 .collect(Collectors.joining("", "(", ")V"));
         Method constructor = new Method(SourceLines.nameOf(type), INIT_NAME, descriptor);
         List<Instruction> code = instructions(constructor);
-        boolean mayChangeAnArray = descriptor.contains("[") && code.stream().anyMatch(CodeReach::mayWriteToAnArray);
+        boolean mayChangeAnArray = hasArray(type) && code.stream().anyMatch(CodeReach::mayWriteToAnArray);
         return isPlain(code) && !mayChangeAnArray ? PLAIN : fingerprint(List.of(constructor));
     }
 
@@ -104,6 +112,15 @@ final class CodeReach {
         return fields;
     }
 
+    /** A key's records cannot contain themselves. */
+    private static boolean hasArray(Class<?> type) {
+        return type.isArray()
+                || (type.isRecord()
+                        && Arrays.stream(type.getRecordComponents())
+                                .map(RecordComponent::getType)
+                                .anyMatch(CodeReach::hasArray));
+    }
+
     private static boolean mayWriteToAnArray(Instruction instruction) {
         return instruction instanceof ArrayStoreInstruction
                 || (instruction instanceof InvokeInstruction call
@@ -135,10 +152,34 @@ final class CodeReach {
     /** It leaves out lines and the program's own names, so moving or renaming code does not change it. */
     private String fingerprint(List<Method> roots) {
         String code = reach(roots, List.of(), _ -> true).stream()
-                .flatMap(method -> instructions(method).stream())
-                .map(this::describe)
+                .flatMap(method -> Stream.concat(instructions(method).stream().map(this::describe), jumps(method)))
                 .collect(Collectors.joining(" "));
         return Jar.digest(code.getBytes(StandardCharsets.UTF_8)).substring(0, 16);
+    }
+
+    /** Where each of a method's jumps leads, counted in instructions. */
+    private Stream<String> jumps(Method method) {
+        Map<Label, Integer> places = new HashMap<>();
+        List<Label> targets = new ArrayList<>();
+        int place = 0;
+        for (CodeElement element : modelOf(method)
+                .flatMap(MethodModel::code)
+                .map(CodeModel::elementList)
+                .orElse(List.of())) {
+            switch (element) {
+                case LabelTarget target -> places.put(target.label(), place);
+                case BranchInstruction branch -> targets.add(branch.target());
+                case TableSwitchInstruction choice -> choice.cases().forEach(one -> targets.add(one.target()));
+                case LookupSwitchInstruction choice -> choice.cases().forEach(one -> targets.add(one.target()));
+                default -> {}
+            }
+            place += element instanceof Instruction ? 1 : 0;
+        }
+        return targets.stream().map(target -> "to" + places.get(target));
+    }
+
+    private static String describe(List<SwitchCase> cases) {
+        return cases.stream().map(SwitchCase::caseValue).toList().toString();
     }
 
     private String describe(Instruction instruction) {
@@ -151,6 +192,10 @@ final class CodeReach {
             case InvokeDynamicInstruction dynamic ->
                 dynamic.bootstrapArgs().stream().map(this::describeArgument).collect(Collectors.joining());
             case LoadInstruction load -> "load" + load.slot();
+            case StoreInstruction store -> "store" + store.slot();
+            case IncrementInstruction increment -> "add" + increment.constant() + "to" + increment.slot();
+            case TableSwitchInstruction choice -> describe(choice.cases());
+            case LookupSwitchInstruction choice -> describe(choice.cases());
             default -> instruction.opcode().name();
         };
     }

@@ -78,6 +78,24 @@ class KeyChangesTest {
                 .isNotEmpty();
     }
 
+    /** Each row has the body of a key's constructor in two versions. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                                                   | Arrays.sort(in.bytes());
+            for (int i = 0; i < 4; i += 2) s = s.strip();        | for (int i = 0; i < 4; i += 1) s = s.strip();
+            if (s.isBlank()) { s = s.strip(); s = s.repeat(2); } | if (s.isBlank()) { s = s.strip(); } s = s.repeat(2);
+            switch (s.length()) { case 1: s = s.strip(); }       | switch (s.length()) { case 2: s = s.strip(); }
+            """)
+    void soIsOneInANestedArrayAStepOrAJump(String before, String after) {
+        String key =
+                "record In(byte[] bytes) {} record Tag(In in, String s) { Tag { %s } } Table<Tag, Long> t = table();";
+        Versions tags = new Versions(source(key.formatted(before), "", "0"));
+        assertThat(tags.upgrade(source("\n\nlong added; " + key.formatted(before), "", "0")))
+                .isEmpty();
+        assertThat(tags.upgrade(source("long added; " + key.formatted(after), "", "0")))
+                .hasSize(1);
+    }
+
     @Test
     void aConstructorMayStartToCheckItsKey() {
         app.run("open");
