@@ -99,6 +99,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Mutation testing](mutation-testing.md) | What the tests of the kernel and of Raft would have noticed |
 | [Chaos](chaos.md) | Faults on real processes |
 | [The audit](audit.md) | Checking the promises without reading the code, and what that found |
+| [Promise check](promise-check.md) | Which promises held on real processes under faults, which broke, and which were not checked |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
 | [Test time](test-time.md) | Where the suite's time went, and what two cores cannot gain |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |

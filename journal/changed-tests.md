@@ -277,8 +277,12 @@ These were read by someone who wrote none of them.
 | `AccessTest` refuses an administrator at `Attach`, not at the hello | Another token is still refused at its hello, and an administrator must get through | Stricter |
 | The kernel's test clients publish the labels that they inherit | Every old assertion is still there, and no call may come before that | Stricter |
 
-Two more changes came with that reading, and nobody else has checked them. Neither touches a size or an assertion. `WebPortIT`'s callers use ChaCha20, because without the
-optimising compiler AES took half of the bodies' deadline on two cores. `waiting.test.js` opens its 60 sockets one at a time.
+Two more changes came with that reading. A third reader judged them from the code, and did not run them.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `WebPortIT`'s callers use ChaCha20, because without the optimising compiler AES took half of the bodies' deadline on two cores | No size, deadline or assertion changed, and the bodies reach the node sooner. Its raw sockets and its caller that follows no redirect keep the default ciphers | As strict |
+| `waiting.test.js` opens its 60 sockets one at a time | All 60 are open before the flood, as before. The load and the final comparison are the same | As strict for slowing senders. It no longer tries 60 handshakes at once, which was not its subject |
 
 ## The gate and the override
 
@@ -288,7 +292,7 @@ Someone who did not make these changes read both forms and ran the new ones.
 |---|---|---|
 | The scenario `stand-in.txt` is now `survivors.txt`, and expects the voters [2, 3], not [1, 2, 3] | An override now drops the lost voter at once. Every old line is still compared exactly, and a new scenario demands the vote of every survivor | The old form was right for the old rule. Stricter |
 | `PacketsTest` and `ReturnToFounderTest` give an answer one more flag | No assertion changed, and the flag is set for the replicas that are at the gate | As strict |
-| `RocksCheckpointTest` asks for a write to be taken back before it opens the checkpoint | Opening no longer does that by itself. No assertion changed | The checker's own change |
+| `RocksCheckpointTest` asks for a write to be taken back before it opens the checkpoint | Opening no longer does that by itself, and recovery makes the same two calls. No assertion changed. Another reader ran it, and then took the call out of `Recovery`: this class and `RealDiskTest` still passed | Right, and as strict for the store. **Narrowed:** neither shows that a starting replica takes the write back |
 
 ## Founding, restores and the real disk
 
