@@ -73,6 +73,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Calls waited for objects that no process would take up](bug-calls-wait-for-a-closed-client.md)
 - [Checkpoints that the second release wrote did not open](bug-released-checkpoints-did-not-open.md)
 - [Damage beside an empty disk asked for an override, though nothing could be lost](bug-damage-beside-an-empty-disk.md)
+- [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
 - [Keyed requests got wrong answers around `abandon`](bug-keys-after-abandon.md)
 - [Keys expired and timers fired just after a machine had slept](bug-stale-time-after-sleep.md)
 - [Names and vats came apart during `abandon`](bug-directory-during-abandon.md)
@@ -90,15 +91,16 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Retried failures ran out of order after a move](bug-retries-out-of-order-after-move.md)
 - [RocksDB could be closed under a live iterator](bug-cursor-outlived-rocksdb.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
+- [The audit takes POSTs' tickets for leaked timers](bug-audit-counts-tickets.md)
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
 - [The stricter checks refused sound upgrades and conversions](bug-checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](bug-unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](bug-upgrade-check-missed-code.md)
 - [The values of settled promises were counted nowhere](bug-settled-values-uncounted.md)
-- [Three things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
 - [Two intact replicas of three can need an override](bug-second-failure-needs-an-operator.md)
 - [Two processes under one node's name both voted, and commits were lost](bug-two-processes-under-one-name.md)
+- [Two random runs that abandon still fail](bug-two-runs-that-abandon.md)
 - [Vats moved while `abandon` repaired](bug-moves-during-repairs.md)
 - [Web requests that waited filled a node's heap](bug-waiting-web-requests-fill-the-heap.md)
 - [Work that the second release left in flight stopped its kernel](bug-released-rows-in-flight.md)

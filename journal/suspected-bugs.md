@@ -37,4 +37,3 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Retirement | Behind a frame that was relayed to a silent kernel, entries and a move's settling wait for the heal. A removed field keeps its references. A kernel that a vat leaves keeps a row for each object whose maker was abandoned. |
 | Regions | Under `region`, a call between two healthy regions can wait for one that is cut off. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. |
-| The audit | An unused browser ticket keeps its timer for ten minutes, and the audit waits 90 s for no timers, so it can report a leak that is none. |
