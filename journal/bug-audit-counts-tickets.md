@@ -1,9 +1,13 @@
-# The audit takes POSTs' tickets for leaked timers
+# Unused POST tickets outlasted keys and sessions
 
-**How it showed.** At 5470916f, seven of ten settings reported 1 to 16 timers left over. In each kernel that was the number of tickets' timers in a backup.
+**How it showed.** At 5470916f, seven of the audit's ten settings reported 1 to 16 timers left over, and then skipped the check that all tables are empty. In each kernel that was the number of tickets' timers in a backup.
 
-**Cause.** Every POST with no key now takes a ticket. One that is never used lasts ten minutes, and the audit waits 90 s for no timers. After that report it skips its check that all tables are empty.
+Found by: an independent tester (a model), on real nodes.
 
-**Fix.** None yet. The audit must tell those timers from others, or outlast them.
+**Cause.** Every POST with no key takes a ticket. One that was never used lasted ten minutes, even where the operator had set keys and sessions to last one. The audit waits 90 s for all that a caller left to go.
 
-**Test.** None. `./vatline audit 1 faults` usually shows it.
+**Fix.** A ticket lasts as long as a key, but at least a minute and at most ten. The audit is unchanged. Making it wait ten minutes would have hidden any leak that ends sooner.
+
+**Cost.** None at the default settings. With shorter keys, a redirect that is followed later than that answers `Resent`.
+
+**Test.** `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys`.

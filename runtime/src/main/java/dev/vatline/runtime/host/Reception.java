@@ -210,7 +210,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     public Promise<Void> forgetLostKeys() {
         requireAdministrator("abandon kernels");
         var parts = hosts().askEveryShard(Host::forgetLostKeysOfShard);
-        return after(parts).allKept(parts);
+        return audited("abandon", "", "forget keys", after(parts).allKept(parts), HostSteps::auditEnd);
     }
 
     @Override

@@ -30,7 +30,8 @@ public final class SystemObject extends Reception {
 
     private record UnusedTicket(String holder, Timer expiry) {}
 
-    private static final Duration TICKET_LIFETIME = Duration.ofMinutes(10);
+    private static final Duration SHORTEST_TICKET_LIFETIME = Duration.ofMinutes(1);
+    private static final Duration LONGEST_TICKET_LIFETIME = Duration.ofMinutes(10);
     static final int MOST_SESSION_NAMES = 100_000;
 
     private final Table<String, Shard.Listing> vats = table();
@@ -127,7 +128,10 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Ticket> newTicket() {
         long number = uniqueId();
-        tickets.put(number, new UnusedTicket(holder(), schedule(TICKET_LIFETIME, steps -> steps.forgetTicket(number))));
+        // A ticket stands in for a key, so it stays no longer than one, unless an upload would then have too little time.
+        Duration lifetime = Duration.ofMillis(Math.clamp(
+                hosts.keyLifetime().toMillis(), SHORTEST_TICKET_LIFETIME.toMillis(), LONGEST_TICKET_LIFETIME.toMillis()));
+        tickets.put(number, new UnusedTicket(holder(), schedule(lifetime, steps -> steps.forgetTicket(number))));
         return Promise.of(new Ticket(hosts.ownKernel(), number));
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Settings;
 import dev.vatline.simulator.World;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,25 @@ class KeyLifetimeTest {
         world.run(Duration.ofSeconds(2));
 
         assertThat(world.census().failures()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 60", "120, 120", "86400, 600"})
+    void anUnusedTicketGoesWithTheKeys(int keySeconds, int ticketSeconds) {
+        World brief = World.plan()
+                .regions("east")
+                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, keySeconds * 1000L))
+                .start();
+        Client caller = brief.client("east");
+        Ticket timely = caller.await(caller.frontDesk().newTicket());
+        Ticket late = caller.await(caller.frontDesk().newTicket());
+
+        brief.run(Duration.ofSeconds(ticketSeconds - 2));
+        assertThat(caller.await(caller.frontDesk().useTicket(timely))).isTrue();
+        brief.run(Duration.ofSeconds(4));
+
+        assertThat(brief.census().continuations()).isZero();
+        assertThat(caller.await(caller.frontDesk().useTicket(late))).isFalse();
     }
 
     private void send(boolean isHttp) {

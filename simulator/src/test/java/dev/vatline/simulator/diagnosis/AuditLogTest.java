@@ -42,6 +42,16 @@ class AuditLogTest {
     private final World world = World.plan().regions("east").start();
 
     @Test
+    void forgettingLostKeysIsListed() {
+        Client client = world.client("east");
+        client.await(client.frontDesk().forgetLostKeys());
+
+        assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
+                .extracting(entry -> entry.who() + " " + entry.action() + ": " + entry.detail() + ", " + entry.outcome())
+                .containsExactly("admin abandon: forget keys, " + AuditEntry.DONE);
+    }
+
+    @Test
     void everyChangeIsListedOnceAndOutlivesANodeAndAPowerCut() {
         amend(new Amendment.Issue(ANN));
         amend(new Amendment.Issue(ANN));
