@@ -335,6 +335,8 @@
 
   <profiles>
     <!-- Sources and Javadoc beside each jar. "./vatline release" uses it. -->
+    <!-- Off, since no build but a release needs them. The time that they take was not measured. See
+         journal/switches.md. -->
     <profile>
       <id>release</id>
       <build>
@@ -432,6 +434,8 @@
     </profile>
 
     <!-- The linter on all code, and the null checker on source. -Dquick leaves both out. -->
+    <!-- That shortens a build by a time that was not measured. It is off so that no change goes unchecked. Turn it
+         on to run one test while editing. See journal/switches.md. -->
     <profile>
       <id>lint</id>
       <activation>

@@ -101,6 +101,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The audit](audit.md) | Checking the promises without reading the code, and what that found |
 | [Promise check](promise-check.md) | Which promises held on real processes under faults, which broke, and which were not checked |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
+| [Switches](switches.md) | Which are off by default, and why |
 | [Test time](test-time.md) | Where the suite's time went, and what two cores cannot gain |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |

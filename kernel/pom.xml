@@ -24,6 +24,8 @@
 
   <profiles>
     <!-- Mutation testing: mvn -Dquick -Pmutation -pl kernel -am test-compile. The report is in target/pit-reports. -->
+    <!-- It shows what the tests would miss: they caught 87% of 3,388 mutants. Off, since that took 25 minutes on
+         eight threads. Turn it on after changing the protocol. See journal/mutation-testing.md. -->
     <profile>
       <id>mutation</id>
       <build>

@@ -27,6 +27,8 @@
 
   <profiles>
     <!-- For the script "fuzz". The normal build runs the same targets without the fuzzer. -->
+    <!-- Jazzer tries millions of inputs: 5.7 million from a client in 1,054 s. Off, since that is slow and differs
+         from run to run. Turn it on after changing a decoder. See journal/simulated-world.md. -->
     <profile>
       <id>fuzz</id>
       <dependencies>

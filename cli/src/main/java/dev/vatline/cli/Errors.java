@@ -36,6 +36,8 @@ final class Errors {
 
     static int reportFailure(Exception failure, CommandLine command) {
         command.getErr().println("vatline: " + describe(failure));
+        // Adds the stack, which is off since it buries the one line that an operator needs. Turn it on to report a bug.
+        // Its gain was not measured. See journal/switches.md.
         if (System.getenv("VATLINE_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }

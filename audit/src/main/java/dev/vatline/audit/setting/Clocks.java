@@ -22,6 +22,8 @@ final class Clocks implements Setting {
     /** It needs the program {@code faketime}. */
     @Override
     public boolean runsUnasked() {
+        // It checks timers and keys on real nodes whose clocks are an hour wrong. Off, since few machines have that
+        // program. Name it after a change to how time is kept. Its gain was not measured. See journal/clocks.md.
         return false;
     }
 

@@ -51,12 +51,17 @@ public final class AbandonCommand implements Callable<Integer> {
     @Option(names = "--yes", description = "Do it. Without this, the command only says what would be given up.")
     private boolean isSure;
 
+    // Frees programs that keep a stranded reference and never renew it. Off, since a call can then run in the place of
+    // a lost one. Turn it on once the lost calls are accounted for. Its gain was not measured. See
+    // journal/abandoning.md.
     @Option(
             names = "--renew",
             description =
                     "Also renew every stranded reference. Later calls on it then run, though earlier ones were lost.")
     private boolean renews;
 
+    // Ends KeyLost for new requests, which otherwise lasts a key's lifetime. Off, since a retry can then run twice.
+    // Turn it on once no caller is retrying. Its gain was not measured. See journal/bug-keys-after-abandon.md.
     @Option(
             names = "--forget-keys",
             description = "Also accept the idempotency keys and session names that the lost kernels may have had."

@@ -32,6 +32,8 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
             description = "How many groups to show, largest first.")
     private int limit = 10;
 
+    // Frees dead cycles before the next automatic search, which is an hour away by default. Off, so that asking changes
+    // nothing. Turn it on when the space is needed now. Its gain was not measured. See journal/diagnosis.md.
     @Option(names = "--collect", description = "Collect them now.")
     private boolean collects;
 

@@ -77,6 +77,9 @@ public final class NodesCommand {
                     "Move a node's replicas to the rest of its region, retire the kernels that are then too many, and remove it.")
     int drain(
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
+            // Spares moving vats out of kernels that will be needed again. Off, since a cluster that shrinks would keep
+            // all its kernels. Turn it on if another node is about to come. Its gain was not measured. See
+            // journal/retiring-kernels.md.
             @Option(
                             names = "--keep-kernels",
                             description = "Retire no kernel, as when another node is about to be added.")

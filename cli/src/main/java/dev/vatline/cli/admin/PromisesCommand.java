@@ -15,6 +15,8 @@ import picocli.CommandLine.Option;
         exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
 public final class PromisesCommand extends Diagnosis<Promises> {
+    // Finds where most bytes are held. At 3,000,000 promises it took 16 s, against 41 s without. Off, since the oldest
+    // wait usually explains the rest. Turn it on when memory grows. See journal/diagnosis.md.
     @Option(names = "--largest", description = "Put first those with the most bytes queued behind them.")
     private boolean largest;
 

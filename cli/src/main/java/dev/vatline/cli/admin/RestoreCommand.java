@@ -53,12 +53,18 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only read the whole backup through, and say what it holds.")
     private boolean isCheck;
 
+    // Keeps out an admin token that was revoked after the backup. Off, since --check then writes a secret, and it is
+    // also run just to verify a backup. Turn it on if the old token may have leaked. Its gain was not measured. See
+    // journal/bug-restores-took-the-past-for-their-own.md.
     @Option(
             names = "--new-token",
             paramLabel = "FILE",
             description = "With --check: make the new cluster's first token, and write its secret to this new file.")
     private @Nullable Path tokenFile;
 
+    // Lets a spread cluster be restored without spreading it, as when a region is gone. Off, since the new cluster then
+    // loses kernels with a region. Turn it on if that is accepted. Its gain was not measured. See
+    // journal/bug-restores-took-the-past-for-their-own.md.
     @Option(
             names = "--allow-region-placement",
             description = "Restore a cluster whose replicas were spread as one whose replicas are not.")

@@ -52,6 +52,8 @@ public final class TokenCommand {
                             description = "The vats that it may look up: whole names, or prefixes that end in *.")
                     @Nullable
                     List<String> names,
+            // Gives the operator's rights. Off, since whoever has such a token can deploy code and end vats. Turn it on
+            // only for operators. It has no gain to measure. See journal/switches.md.
             @Option(
                             names = "--administer",
                             description = "Let it deploy, manage vats, nodes and tokens, and see status.")

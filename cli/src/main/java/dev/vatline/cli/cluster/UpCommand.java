@@ -42,6 +42,8 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "1|3", description = "Default: 3, or 1 with fewer than three nodes")
     private @Nullable Integer replicas;
 
+    // The cluster then survives a destroyed region. Off, since it needs three regions and 20 to 40% more processor
+    // time. Turn it on to try that loss, or to match a cluster that is spread. See journal/regions.md.
     @Option(names = "--spread", description = "Put each kernel's replicas in different regions.")
     private boolean spread;
 

@@ -22,6 +22,8 @@ abstract class JarCommand extends Connected {
     @Option(names = "--name", description = "The program's name. By default, the file's name without its version.")
     private @Nullable String name;
 
+    // Lets a program use other programs' vats by name. Off, since it could end them too. Name only those that it needs.
+    // It has no gain to measure. See journal/directory.md.
     @Option(
             names = "--reach",
             paramLabel = "VAT",

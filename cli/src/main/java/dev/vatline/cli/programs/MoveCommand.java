@@ -32,6 +32,8 @@ final class MoveCommand extends Connected {
     @ArgGroup(multiplicity = "1")
     private Destination destination = new Destination();
 
+    // Moves a vat that was placed on purpose. Off, since its program may rely on short hops to its neighbours. Turn it
+    // on if that placement no longer matters. Its gain was not measured. See journal/switches.md.
     @Option(
             names = "--force",
             description = "Even if it was created on a kernel or beside a vat, or has one beside it.")

@@ -193,6 +193,8 @@ class DiagnosisIT {
                 (System.nanoTime() - startNanos) / 1_000_000,
                 callMicros.get(callMicros.size() / 2),
                 callMicros.getLast(),
+                // Prints each command's output, which is long, and so off. Turn it on to read it. Its gain was not
+                // measured. See journal/diagnosis.md.
                 Boolean.getBoolean("vatline.show") ? text : "");
         assertThat(process.exitValue()).as(text).isEqualTo(exitCode);
         assertThat(text).doesNotContain("\u001b", "\u009b");

@@ -80,7 +80,12 @@ public final class ConfigFile {
                 listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
+                // Class-path jars are not checked, so they can do what a deployed program may not. No gain in speed was
+                // found: a simple turn takes 1.5 µs against 1.4. Off, since they are trusted with the whole node. Name
+                // one only for your own code that deploy refuses. See journal/isolation.md.
                 top.readableFiles("programs"),
+                // Injects delay, loss and partitions, so that one machine can stand in for regions: 80 ms measured
+                // 80.13. Off, since it only harms real traffic. Turn it on for tests. See journal/injected-faults.md.
                 top.has("conditions") ? top.path("conditions") : null,
                 new NodeConfig.TlsFiles(
                         tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
@@ -143,6 +148,10 @@ public final class ConfigFile {
             PrivateFiles.requirePrivate(file);
         }
         return new NodeConfig.Tracing(
+                // Sampling shows where untraced requests spend their time, and a collector keeps the spans. That gain
+                // was not measured. Both are off, since a span costs about 7 µs, up to 1.5% of a core for each loop,
+                // and only the operator knows a collector. Turn them on to explain slow chains. See
+                // journal/monitoring.md.
                 tracing.number("one_in", 0, 0, Integer.MAX_VALUE),
                 tracing.has("collector") ? collector(tracing) : null,
                 authorization);
@@ -190,6 +199,10 @@ public final class ConfigFile {
         String name = cluster.label("name");
         Layout layout = new Layout(
                 cluster.number("replicas", 3, 1, 3),
+                // With "spread", a destroyed region loses no confirmed call. It is off unless named, since it needs
+                // three regions and 20 to 40% more processor time, and saved() then takes a round trip between regions.
+                // Turn it on if no call may be lost with a region. See journal/regions.md and
+                // journal/changing-placement.md.
                 cluster.choice("placement", Placement.CHOICES),
                 cluster.number("kernels_per_node", 1, 1, Layout.MAX_KERNELS_PER_NODE));
         if (layout.replicas() == 2) {

@@ -15,6 +15,8 @@ public record SlowDisk(Disk disk, long syncNanos) implements Disk {
 
     /** The disk itself, unless this JVM has the {@link #javaOption}. */
     public static Disk ifInjected(Disk disk) {
+        // Shows how a node behaves on a network disk. It gains nothing else, and is off since it slows every commit.
+        // Benchmarks turn it on with --sync-delay. See journal/injected-faults.md.
         long micros = Long.getLong(MICROS_PROPERTY, 0);
         return micros > 0 ? new SlowDisk(disk, micros * 1000) : disk;
     }

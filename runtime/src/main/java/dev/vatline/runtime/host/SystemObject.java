@@ -128,9 +128,12 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Ticket> newTicket() {
         long number = uniqueId();
-        // A ticket stands in for a key, so it stays no longer than one, unless an upload would then have too little time.
+        // A ticket stands in for a key, so it stays no longer than one, unless an upload would then have too little
+        // time.
         Duration lifetime = Duration.ofMillis(Math.clamp(
-                hosts.keyLifetime().toMillis(), SHORTEST_TICKET_LIFETIME.toMillis(), LONGEST_TICKET_LIFETIME.toMillis()));
+                hosts.keyLifetime().toMillis(),
+                SHORTEST_TICKET_LIFETIME.toMillis(),
+                LONGEST_TICKET_LIFETIME.toMillis()));
         tickets.put(number, new UnusedTicket(holder(), schedule(lifetime, steps -> steps.forgetTicket(number))));
         return Promise.of(new Ticket(hosts.ownKernel(), number));
     }

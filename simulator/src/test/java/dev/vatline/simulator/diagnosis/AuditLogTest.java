@@ -47,7 +47,8 @@ class AuditLogTest {
         client.await(client.frontDesk().forgetLostKeys());
 
         assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
-                .extracting(entry -> entry.who() + " " + entry.action() + ": " + entry.detail() + ", " + entry.outcome())
+                .extracting(
+                        entry -> entry.who() + " " + entry.action() + ": " + entry.detail() + ", " + entry.outcome())
                 .containsExactly("admin abandon: forget keys, " + AuditEntry.DONE);
     }
 

@@ -95,6 +95,8 @@ class LeakAndLoopTest extends Scenario {
     /** A million times when spread. To keep the build short, the other layouts stop at fifty thousand, unless {@code -Dmillion} is given. */
     @Test
     void case20_passingTheSameThingsOverAndOverGrowsNothing() {
+        // Turn it on after a change to retirement, to show a slower leak. Its gain was not measured. See
+        // journal/switches.md.
         int turns = layout == Layout.SPREAD || Boolean.getBoolean("million") ? 1_000 : 50;
         c.makes("x", a);
         c.promises("p", a);
