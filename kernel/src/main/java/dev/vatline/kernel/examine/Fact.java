@@ -122,7 +122,7 @@ public sealed interface Fact {
         }
     }
 
-    /** The position or the seam that a frame is parked for. */
+    /** The position or the seam that a frame is parked for, or the client's object that is not yet published again. */
     record Obstacle(long subject, boolean isSeam, long sinceMillis) {
         public static final Obstacle NONE = new Obstacle(0, false, 0);
     }

@@ -111,8 +111,14 @@ record VatFacts(
                 Parking.StalledStep step = Parking.StalledStep.read(in);
                 yield List.of(new Fact.StalledStep(key.major(), step.id(), step.promises()));
             }
-            case OPEN_CALLS, PACED_CALLS, STALLED_CALLS ->
-                List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
+            case OPEN_CALLS -> {
+                Call call = Call.readFields(in);
+                Fact.Obstacle obstacle = sessions.awaitsLabel(key.major(), call)
+                        ? new Fact.Obstacle(call.target(), false, 0)
+                        : Fact.Obstacle.NONE;
+                yield List.of(Frames.at(space, key.major(), key.minor(), call, obstacle));
+            }
+            case PACED_CALLS, STALLED_CALLS -> List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
             case PACES -> {
                 Pacing.Pace pace = Pacing.Pace.read(in);
                 yield List.of(OrderFacts.paced(key, pace.debt, pace.calls.length(), pace.continuations.length()));

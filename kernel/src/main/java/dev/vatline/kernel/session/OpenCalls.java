@@ -98,6 +98,10 @@ public final class OpenCalls {
         return call != null && !wasPassedOver(session, id, call);
     }
 
+    boolean awaitsClaim(Session session, Call call) {
+        return claims.isUnclaimed(session, call.target());
+    }
+
     void answer(Session session, long id, Outcome outcome) {
         Call call = calls.remove(session.id, id);
         if (call == null) {

@@ -236,6 +236,11 @@ public final class Sessions {
         openCalls.add(edit(id), call);
     }
 
+    /** Whether an open call is for a label that the present process has not published. */
+    public boolean awaitsLabel(long id, Call call) {
+        return openCalls.awaitsClaim(peek(id), call);
+    }
+
     public void collected(long id, long object) {
         events.add(edit(id), new Event.Collected(object));
     }

@@ -46,12 +46,13 @@ final class FrameWaits {
             case OPEN_CALLS -> {
                 Fact.Attendance client = attendance(owner);
                 boolean isGiven = client != null && frame.index() <= client.lastDelivered();
-                client(
-                        Wait.Kind.CLIENT,
-                        owner,
-                        client,
-                        what + (isGiven ? " has been given to " : " waits to be given to ") + locator.who(owner)
-                                + ", which has not answered it");
+                String wait = client == null
+                                || !client.isConnected()
+                                || frame.obstacle().equals(Fact.Obstacle.NONE)
+                        ? (isGiven ? " has been given to " : " waits to be given to ") + locator.who(owner)
+                                + ", which has not answered it"
+                        : " waits for " + locator.who(owner) + " to publish its label";
+                client(Wait.Kind.CLIENT, owner, client, what + wait);
             }
             default -> throw new IllegalArgumentException(frame.space() + " has no frames");
         }

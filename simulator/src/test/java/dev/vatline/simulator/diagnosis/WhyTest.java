@@ -179,6 +179,24 @@ class WhyTest {
     }
 
     @Test
+    void aClientThatHasNotPublishedItsLabelAgain() {
+        Office office = new Office();
+        SimulatedClient worker = office.world.clientProcess("worker", "south", options -> options.named("worker"));
+        Client first = worker.client();
+        Desk desk = first.publish("desk", Desk.class, Office.slowObject(first, new CompletableFuture<>()));
+        first.lookup("bob", Desk.class).keep(desk);
+        office.pause();
+        Client next = worker.restart();
+        next.kernel();
+        Promise<Long> result = office.bob.kept().ping();
+
+        assertThat(text(office.why(result))).contains("waits for client \"worker\"", "to publish its label");
+
+        next.publish("desk", Desk.class, Office.slowObject(next, new CompletableFuture<>()));
+        assertThat(text(office.why(result))).contains("has been given to client \"worker\"");
+    }
+
+    @Test
     void aClientThatHasTheCallAndThenGoesAway() {
         Office office = new Office();
         SimulatedClient worker = office.world.clientProcess("worker", "south", options -> options.named("worker"));

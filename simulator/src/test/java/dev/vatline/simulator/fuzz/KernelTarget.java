@@ -55,7 +55,7 @@ final class KernelTarget implements Target {
 
     @Override
     public boolean run(byte[] input) {
-        Rows rows = new HeapRows(recording.rows());
+        Rows rows = new HeapRows(recording.rows(0));
         Kernel kernel = open(rows, 0);
         kernel.clientConnected(
                 CONNECTION,

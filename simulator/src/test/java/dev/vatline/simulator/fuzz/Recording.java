@@ -26,8 +26,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Real traffic for the fuzzer to start from: kernel 0 at one moment, and what it was sent next. */
+/** Real traffic for the fuzzer to start from: the kernels at one moment, and what kernel 0 was sent next. */
 final class Recording {
     static final List<String> REGIONS = List.of("east", "west", "south");
 
@@ -52,7 +53,7 @@ final class Recording {
             .start();
     private final Map<String, byte[]> packetsByForm = new LinkedHashMap<>();
     private final List<Arrival> arrivals = new ArrayList<>();
-    private final List<Rows.Row> rows;
+    private final List<List<Rows.Row>> rows;
     private final long wallMillis;
 
     /** The work is done by a client of kernel 0, or by one of another kernel. */
@@ -63,7 +64,7 @@ final class Recording {
         Deferred<Account> waiting = west.newPromise();
         home.pay(waiting.promise().as(Account.class), 1);
         world.settle();
-        rows = world.allRows(0);
+        rows = IntStream.range(0, REGIONS.size()).mapToObj(world::allRows).toList();
         wallMillis = world.now().toEpochMilli();
 
         world.network().tap(this::record);
@@ -89,8 +90,8 @@ final class Recording {
         return arrivals;
     }
 
-    List<Rows.Row> rows() {
-        return rows;
+    List<Rows.Row> rows(int kernel) {
+        return rows.get(kernel);
     }
 
     long wallMillis() {

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Code that reads bytes which it cannot trust. */
 interface Target {
-    List<String> NAMES = List.of("envelope", "value", "log-record", "log-file", "frame", "session");
+    List<String> NAMES = List.of("envelope", "value", "log-record", "log-file", "frame", "session", "across");
 
     static Target named(String name) {
         return switch (name) {
@@ -14,6 +14,7 @@ interface Target {
             case "log-file" -> new LogFileTarget();
             case "frame" -> new KernelTarget(false);
             case "session" -> new KernelTarget(true);
+            case "across" -> new AcrossTarget();
             default -> throw new IllegalArgumentException("the targets are " + NAMES);
         };
     }
