@@ -49,6 +49,9 @@ public sealed interface Event {
         public static final long NEVER = Long.MAX_VALUE;
     }
 
+    /** The step that a wait will run has these references, and so the vat holds them until the wait ends. */
+    record Carries(String id, List<Ref> refs) implements Event {}
+
     /** The vat was woken, and found that these of the wait's promises had not settled. */
     record Woken(String id, List<Ref> untold) implements Event {}
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,13 @@ final class Order {
             holdings.put(holder, promises);
         }
 
+        void holdAlso(String holder, List<Ref> more) {
+            hold(
+                    holder,
+                    Stream.concat(holdings.getOrDefault(holder, List.of()).stream(), more.stream())
+                            .toList());
+        }
+
         /** A promise that is let go and comes back starts a new fork. An object never forgets. */
         void endTurn() {
             for (Ref ref : touched) {
@@ -170,12 +178,8 @@ final class Order {
             case Event.Resolved resolved ->
                 fork(view, event, Past.EMPTY, resolved.result().refs());
             case Event.Told told -> tell(view, told);
-            case Event.Holds(Ref holder, List<Ref> refs) ->
-                view.hold(
-                        holder.name(),
-                        facts.mayBeLost()
-                                ? refs
-                                : refs.stream().filter(Ref::isPromise).toList());
+            case Event.Holds(Ref holder, List<Ref> refs) -> view.hold(holder.name(), whoseHoldingMatters(refs));
+            case Event.Carries(String id, List<Ref> refs) -> view.holdAlso(id, whoseHoldingMatters(refs));
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
             case Event.Renewed(Ref ref) -> {
@@ -188,6 +192,10 @@ final class Order {
             case Event.Cancelled(String id) -> view.hold(id, List.of());
             default -> {}
         }
+    }
+
+    private List<Ref> whoseHoldingMatters(List<Ref> refs) {
+        return facts.mayBeLost() ? refs : refs.stream().filter(Ref::isPromise).toList();
     }
 
     private void fork(View view, Event event, Past target, List<Ref> passed) {

@@ -72,6 +72,7 @@ public final class Story {
             case Event.Resolved(Ref promise, Result result) -> "resolves " + promise + " to " + describe(result);
             case Event.Told(Ref promise, Result result) -> "sees that " + promise + " is " + describe(result);
             case Event.Holds(Ref holder, List<Ref> promises) -> "keeps " + promises + " in " + holder;
+            case Event.Carries(String id, List<Ref> refs) -> "keeps " + refs + " for " + id;
             case Event.Awaited wait ->
                 "waits as " + wait.id() + " for " + wait.needed() + " of " + wait.promises()
                         + (wait.deadlineMillis() == Event.Awaited.NEVER ? "" : " until " + wait.deadlineMillis());

@@ -77,6 +77,15 @@ class OrderTest {
     }
 
     @Test
+    void aPromiseThatAWaitingStepCarriesKeepsItsFork() {
+        assertOrdered(
+                turn("ann", sent("m1", P), sent("pass", BOB, P)),
+                turn("bob", got("pass", BOB, P), Histories.awaited("w", Q), new Event.Carries("w", List.of(P))),
+                turn("cy", resolved(P, ACCOUNT), resolved(Q, BOB)),
+                turn("bob", Histories.woken("w"), told(Q, BOB), sent("m2", P)));
+    }
+
+    @Test
     void aPromiseThatIsLetGoUnusedStartsANewFork() {
         assertUnordered(promisePassedAndThenUsed(List.of()));
     }

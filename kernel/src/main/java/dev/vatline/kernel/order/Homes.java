@@ -261,9 +261,12 @@ public final class Homes {
         redirects.put(object, 0, home);
     }
 
-    /** The next kernel on the way to an object. If that has been abandoned, a survey may have found where the object is. */
+    /**
+     * The next kernel on the way to an object. If that has been abandoned, its repair may have said where the object is.
+     * What the repair of an earlier loss said may lead to a kernel that the object has left, and from there back here.
+     */
     int avoidAbandoned(int next, long object) {
-        Integer found = abandonments.has(next) ? redirects.peek(object, 0) : null;
+        Integer found = abandonments.isRepaired(next) ? redirects.peek(object, 0) : null;
         return found == null || successors.of(found) == self ? next : successors.of(found);
     }
 

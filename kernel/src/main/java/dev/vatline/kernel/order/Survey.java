@@ -89,7 +89,7 @@ public final class Survey extends Tally {
     private final List<Handle> loose = new ArrayList<>();
 
     /** What each kernel has been told already, by kernel and object. */
-    private final Map<Key, Integer> redirects = new HashMap<>();
+    private final Map<Key, Integer> redirects = new LinkedHashMap<>();
 
     /** The changes to counts that are under way, each as its receiver and its name. */
     private final Set<Key> changes = new HashSet<>();
@@ -183,6 +183,7 @@ public final class Survey extends Tally {
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
         counts.forEach(this::credit);
+        withdrawRedirects();
         pins.stream().filter(pin -> !paths.hasCalls(pin.ticket)).forEach(pin -> add(pin.kernel, pin.repair));
         for (int id : lastBatches.keySet()) {
             links.strandedAt(id).stream()
@@ -457,6 +458,24 @@ public final class Survey extends Tally {
                 }
             }
         }
+    }
+
+    /**
+     * Stops sending frames to where an earlier repair found an object that is now nowhere, since that kernel may send them
+     * back. It comes before {@link Repair.GiveUp}, which puts those rows to use. Objects are collected all the time, so it
+     * asks for no further survey.
+     */
+    private void withdrawRedirects() {
+        Map<Integer, List<Repair>> withdrawals = new TreeMap<>();
+        redirects.forEach((row, home) -> {
+            if (!homes.containsKey(row.minor()) && !abandoned.contains(home)) {
+                withdrawals
+                        .computeIfAbsent((int) row.major(), _ -> new ArrayList<>())
+                        .add(new Repair.Redirect(Names.NONE, row.minor(), Collections.min(abandoned)));
+            }
+        });
+        withdrawals.forEach((id, first) ->
+                repairs.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(0, first));
     }
 
     private void redirect(Grip grip) {

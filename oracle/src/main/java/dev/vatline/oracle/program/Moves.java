@@ -257,6 +257,11 @@ final class Moves {
     private long save(Letter letter, List<Ref> promises, int needed, long deadlineMillis) {
         promises.forEach(hand::look);
         voice.note(new Event.Awaited(letter.id(), stage.self(), promises, needed, deadlineMillis));
+        List<Ref> carried =
+                letter.refs().stream().filter(ref -> !ref.equals(stage.self())).toList();
+        if (!carried.isEmpty()) {
+            voice.note(new Event.Carries(letter.id(), carried));
+        }
         return stage.await(letter.write(), promises, needed, deadlineMillis);
     }
 }

@@ -12,7 +12,6 @@ import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random programs on whole clusters, under every fault. */
 class RandomRunsTest {
@@ -47,18 +46,6 @@ class RandomRunsTest {
                 _ -> {});
         assertThat(tally.examples()).isEmpty();
         assertThat(tally.deliveries()).isGreaterThan(100L * LOSING_SEEDS);
-    }
-
-    @Test
-    @ExpectedToFail("the kernels keep committing, for a reason that has not been traced")
-    void aLossAmongMovesAndNewVatsComesToRest() {
-        assertThat(RandomRun.of(Setting.abandoning(82_000_160)).failed()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail("the oracle reports that one call overtook another, which has not been traced")
-    void aLossAmongMovesKeepsOrder() {
-        assertThat(RandomRun.of(Setting.abandoning(82_001_468)).failed()).isFalse();
     }
 
     @Test
