@@ -1,14 +1,18 @@
-# A field that was renamed on the class path read as zero
+# A field or a table that was renamed on the class path started afresh
 
-**How it showed.** It was read, and then shown by its test. A class-path program is changed by a restart, and nothing compares it with what it saved. A renamed balance was 0.
+**How it showed.** A class-path program is changed by a restart, and nothing compares it with what it saved. A renamed balance was 0, or its initializer's value, and a renamed table was empty.
 
-**Cause.** The reader kept the old field as unknown, and took the new one for an addition.
+Found by: a model that read the code.
 
-**Fix.** With unchecked code, an object is parked if it has an unknown field and lacks one that has no initializer. `@SavedAs`, an initializer or a migration lets it go on.
+**Cause.** The reader kept the old field or rows as unknown, and took the new name for an addition.
 
-**Still open.** A renamed table starts empty, with its old rows kept. Its name is only in its rows' keys, so finding that out would take scans at each miss. Nothing could then say that a removal
-beside an addition was meant, as `--allow-removals` does for a deployed program. For the same reason a renamed field that has an initializer starts from it, with its old value kept.
+**Fix.** With unchecked code, an object is parked if it lacks a field or a table, and has a field or rows that its class does not know. `@SavedAs` lets it go on: with the old name for a rename, and with
+the field's own for an addition, which is what `--allow-removals` says for a deployed program. A migration that takes the old field does too.
 
-**Cost.** A program that removed one field and later added another must give that an initializer.
+A table's name was only in its rows' keys, so an empty table looked like a new one. Scanning at each miss would have slowed every such turn, and would have parked an object long after a removal, on the day that one
+of its queues ran empty. So a class-path object now lists its tables beside its fields, and is scanned only when its class has one that it does not list.
 
-**Tests.** `VersionsTest.aFieldThatMayHaveBeenRenamedOnTheClassPathParksItsObject`, and `soDoesATable` and `andAFieldThatHasAnInitializer`, which are expected to fail.
+**Cost.** Those names in each class-path object that has tables, which its next turn saves. A program that removed one thing and added another must mark that. An object that an earlier release saved
+lists no tables, so if it has something unknown, each of its empty tables counts as new.
+
+**Tests.** `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` and its neighbours.

@@ -8,8 +8,8 @@ And two timers for one instant changed places after a move to a kernel with a lo
 **Fix.** The arrival sets those alarms again. A moved vat's timers for one instant go through a second table, which sorts them by when they were set.
 Raising the target's serial numbers past the source's would also have given an order, but a kernel could then jump into the ids that a restore skips to.
 
-That table holds one instant at a time. If a vat arrives with overdue ties while another instant's are being sorted, its own go by id.
+That table holds one instant at a time. At first, if a vat arrived with overdue ties while another instant's were being sorted, its own went by id. A model that read the code found that. The later ones now go back among the alarms, and are sorted again.
 
 **Cost.** A row is written and deleted for each tied timer of a moved vat. There is a new space, and a new kind of alarm.
 
-**Test.** `MovedTimersTest`.
+**Test.** `MovedTimersTest`, `TiedAlarmsTest`.

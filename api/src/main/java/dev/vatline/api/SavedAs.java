@@ -8,7 +8,8 @@ import java.lang.annotation.Target;
 
 /**
  * The name under which a class, field, table, record component, enum constant or method is saved and sent. To rename
- * one in an upgrade, give its first name here. Old and new versions then read each other's state and messages.
+ * one in an upgrade, give its first name here. Old and new versions then read each other's state and messages. On the class
+ * path, a field or a table that gives its own name is known to be new, and not a removed one that was renamed.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

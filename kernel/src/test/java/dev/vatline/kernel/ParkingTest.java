@@ -148,6 +148,28 @@ class ParkingTest {
     }
 
     @Test
+    void itsOwnTimersKeepTheirOrderAndHoldUpNoOtherObjects() {
+        script.on("set", play -> {
+            for (int timer : List.of(3, 1, 4, 2)) {
+                play.act(new Act.Await(
+                        play.delivery.fresh(Names.Kind.RECORD),
+                        timer == 2 ? play.makeObject() : play.self(),
+                        value("timer " + timer),
+                        new long[0],
+                        1,
+                        play.delivery.timeMillis() + 100L * timer));
+            }
+            play.await(play.self(), value("buggy"));
+        });
+        script.client.tell(ann, "set");
+        script.rig.clock.runFor(1000);
+        assertThat(script.seen).containsExactly("timer 2");
+
+        mend();
+        assertThat(script.seen).containsExactly("timer 2", "mended", "timer 1", "timer 3", "timer 4");
+    }
+
+    @Test
     void cancellingAParkedTimerLetsItsObjectGoOn() {
         script.client.tell(ann, "later");
         script.client.tell(ann, "next");

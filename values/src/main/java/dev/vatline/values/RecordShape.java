@@ -67,12 +67,27 @@ public final class RecordShape implements Shape {
 
     /** What was saved in its place at first. */
     public Shape firstForm() {
-        Shape first = this;
+        return lineage().getLast();
+    }
+
+    /** How many of the records whose place it took have its form too. What they saved in that form looks like its own. */
+    public long lookalikes() {
+        return lineage().stream()
+                .filter(each ->
+                        each instanceof RecordShape other && other.type != type && other.record.form() >= record.form())
+                .count();
+    }
+
+    /** This, what its first migration takes, what that one's takes, and so on. */
+    private List<Shape> lineage() {
+        List<Shape> shapes = new ArrayList<>(List.of(this));
         Set<Class<?>> seen = new HashSet<>();
-        while (first instanceof RecordShape later && !later.migrations().isEmpty() && seen.add(later.type)) {
-            first = later.migrations().getFirst().earlier();
+        while (shapes.getLast() instanceof RecordShape later
+                && !later.migrations().isEmpty()
+                && seen.add(later.type)) {
+            shapes.add(later.migrations().getFirst().earlier());
         }
-        return first;
+        return shapes;
     }
 
     @Override

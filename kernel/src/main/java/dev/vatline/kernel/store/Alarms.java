@@ -94,6 +94,15 @@ public final class Alarms {
      * again as {@link Kind#TIED}, by {@code setMillis}.
      */
     public boolean keepIfTied(long deadlineMillis, long setMillis, Alarm alarm) {
+        if (!tied.isEmpty() && deadlineMillis < tied.dueMillis() && deadlineMillis == firstMillis()) {
+            // These are overdue, and have come while a later instant's were being sorted. Those go back, one at each
+            // try.
+            Alarm later = tied.takeFirst();
+            cancel(later.detail, later.id);
+            set(later.detail, new Alarm(Kind.NOTICE, later.vat, later.id, 0));
+            set(deadlineMillis, alarm);
+            return true;
+        }
         boolean isTied = deadlineMillis == (tied.isEmpty() ? firstMillis() : tied.dueMillis());
         if (isTied) {
             tied.add(deadlineMillis, setMillis, alarm);

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Shows a table's key. Only the program knows its type, but strings and all but huge numbers are plain from their bytes. */
 public final class TableKeys {
@@ -31,12 +30,12 @@ public final class TableKeys {
 
     /** The name of the table, which a row's key starts with. */
     public static String table(byte[] rowKey) {
-        return new String(rowKey, 0, nameLength(rowKey), UTF_8);
+        return new String(rowKey, 0, KeyCodec.nameLength(rowKey), UTF_8);
     }
 
     /** The rest of a row's key. */
     public static byte[] key(byte[] rowKey) {
-        return Arrays.copyOfRange(rowKey, Math.min(nameLength(rowKey) + 1, rowKey.length), rowKey.length);
+        return Arrays.copyOfRange(rowKey, Math.min(KeyCodec.nameLength(rowKey) + 1, rowKey.length), rowKey.length);
     }
 
     /** A key's strings and numbers, or nothing if it has other parts. */
@@ -131,12 +130,5 @@ public final class TableKeys {
                         .map(part -> part instanceof String text ? '"' + text + '"' : part.toString())
                         .collect(Collectors.joining(", ")))
                 .orElseGet(() -> "0x" + HexFormat.of().formatHex(key));
-    }
-
-    private static int nameLength(byte[] rowKey) {
-        return IntStream.range(0, rowKey.length)
-                .filter(i -> rowKey[i] == 1)
-                .findFirst()
-                .orElse(rowKey.length);
     }
 }

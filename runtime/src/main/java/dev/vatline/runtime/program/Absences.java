@@ -52,12 +52,28 @@ final class Absences {
         if (taken.type().endsWith("?")) {
             return isNewMigration && !allowRemovals ? problem + "; if you mean it, allow removals" : null;
         }
-        return isNewMigration || hasSavedFields(form, saved) ? problem : null;
+        return isNewMigration || hasSaved(Role.FIELD, form, saved) ? problem : null;
     }
 
-    private static boolean hasSavedFields(String form, Schema saved) {
+    /** Why a component cannot be read from an earlier form that was saved without it, or null. */
+    static @Nullable String nullInEarlierForm(String path, Part component, Schema saved) {
+        String form = component.parent();
+        Part before = saved.parts().get(path);
+        Part parent = saved.parts().get(form);
+        if (!component.is(Mark.NEEDS_VALUE)
+                || parent == null
+                || parent.is(Mark.REMOVED)
+                || (before != null && !before.is(Mark.REMOVED))) {
+            return null;
+        }
+        // A cluster that never ran the form has the next one, and no component of this one.
+        boolean wasRun = !saved.parts().containsKey(saved.formAfter(form)) || hasSaved(Role.COMPONENT, form, saved);
+        return wasRun ? path + " would be null in records that were saved without it: make it Optional" : null;
+    }
+
+    private static boolean hasSaved(Role role, String form, Schema saved) {
         return saved.parts().subMap(form + ".", form + "/").values().stream()
-                .anyMatch(part -> part.role() == Role.FIELD && part.parent().equals(form) && !part.is(Mark.MIGRATED));
+                .anyMatch(part -> part.role() == role && part.parent().equals(form) && !part.is(Mark.MIGRATED));
     }
 
     /** Whether it is a field that came with a migration, and that objects in the first form therefore lack. */

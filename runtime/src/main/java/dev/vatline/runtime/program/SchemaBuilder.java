@@ -208,7 +208,14 @@ final class SchemaBuilder {
                 }
             });
         }
-        addAll(addForm(path, migrations.size() + 1), Role.COMPONENT, componentsOf(record));
+        String present = addForm(path, migrations.size() + 1);
+        addAll(present, Role.COMPONENT, componentsOf(record));
+        for (int i = 1; i <= record.lookalikes(); i++) {
+            // It has no mark even in an earlier form, so that it is saved, and is new only once.
+            parts.put(
+                    present + " " + Upgrade.LOOKALIKE + " " + i,
+                    new Part(Role.CONTENT, present, Upgrade.LOOKALIKE, Optional.empty(), Set.of()));
+        }
     }
 
     /** Returns the form's path. */

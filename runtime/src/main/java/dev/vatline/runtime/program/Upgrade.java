@@ -34,6 +34,9 @@ public record Upgrade(Schema saved, Schema next) {
     private static final Map<String, String> BOXES = Map.of("int", "integer", "char", "character");
     static final Set<String> PRIMITIVES = Set.of("boolean", "byte", "short", "int", "long", "float", "double", "char");
 
+    /** The type of a part which says that a record's migration takes another record that has the same form. */
+    static final String LOOKALIKE = "lookalike";
+
     /** Messages come and go, so a method that was removed may later return with other parameters. */
     private static final Set<Role> IN_MESSAGES = Set.of(Role.METHOD, Role.STEP, Role.ARGUMENT);
 
@@ -45,6 +48,10 @@ public record Upgrade(Schema saved, Schema next) {
     private static final String KEY_CODE_CHANGED =
             " is made by a constructor or a conversion that has changed, so its rows"
                     + " might not be found; if it makes the same keys as before, allow removals";
+
+    private static final String SAME_FORM =
+            " may have been saved by the record that its migration takes, and would not be converted:"
+                    + " add a @Migration from that form too; if the record in this place is the same as before, allow removals";
 
     /** The reasons to refuse it. */
     public List<Problem> problems(boolean allowRemovals) {
@@ -65,9 +72,11 @@ public record Upgrade(Schema saved, Schema next) {
         });
         next.parts().forEach((path, after) -> {
             if (isAdded(path, after)) {
-                add(path, addition(path, after), problems);
+                add(path, addition(path, after, allowRemovals), problems);
             } else if (after.is(Mark.TAKEN)) {
                 add(path, Absences.neverSaved(path, after, saved, allowRemovals), problems);
+            } else if (after.role() == Role.COMPONENT && after.is(Mark.MIGRATED) && isKept(after.parent())) {
+                add(path, Absences.nullInEarlierForm(path, after, saved), problems);
             }
         });
         return problems;
@@ -194,7 +203,7 @@ public record Upgrade(Schema saved, Schema next) {
                 : topOf(part.parent(), schema);
     }
 
-    private @Nullable String addition(String path, Part after) {
+    private @Nullable String addition(String path, Part after, boolean allowRemovals) {
         String constructed = " is new, and the constructor sets or fills it, which does not run for old objects";
         return switch (after.role()) {
             case KEY ->
@@ -216,6 +225,7 @@ public record Upgrade(Schema saved, Schema next) {
                 after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent())
                         ? path + constructed + ": add a @Migration"
                         : null;
+            case CONTENT -> after.type().equals(LOOKALIKE) && !allowRemovals ? after.parent() + SAME_FORM : null;
             default -> null;
         };
     }

@@ -79,6 +79,15 @@ public final class KeyCodec {
         }
     }
 
+    /** The length of the table's name, which a row's whole key starts with. */
+    public static int nameLength(byte[] whole) {
+        int length = 0;
+        while (length < whole.length && whole[length] != START) {
+            length++;
+        }
+        return length;
+    }
+
     /** Reads the key whose {@link #START} is at {@code offset}. */
     Object read(byte[] bytes, int offset, Scope scope) {
         Object key = read(shape, ByteBuffer.wrap(bytes).position(offset + 1), scope);

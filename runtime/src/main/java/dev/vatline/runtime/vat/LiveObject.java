@@ -23,6 +23,9 @@ final class LiveObject {
     /** Saved by another version of the program. They are kept, so that an upgrade can be rolled back. */
     private List<Unknown> unknownFields = List.of();
 
+    /** The tables that its classes have declared so far. Only a class-path object lists them. */
+    private List<String> savedTables = List.of();
+
     LiveObject(long name, ObjectType type, @Nullable String chosenInterface) {
         this.name = name;
         this.type = type;
@@ -113,6 +116,28 @@ final class LiveObject {
             unknownFields = new ArrayList<>();
         }
         unknownFields.add(field);
+    }
+
+    void savedWith(List<String> tables) {
+        savedTables = tables;
+    }
+
+    List<String> savedTables() {
+        return savedTables;
+    }
+
+    /** Whether it has been saved with every table of its class. */
+    boolean hasListedTables() {
+        return savedTables.containsAll(type.tables().keySet());
+    }
+
+    List<String> tablesToList() {
+        if (hasListedTables()) {
+            return savedTables;
+        }
+        return Stream.concat(savedTables.stream(), type.tables().keySet().stream())
+                .distinct()
+                .toList();
     }
 
     private Class<?> chosen() {

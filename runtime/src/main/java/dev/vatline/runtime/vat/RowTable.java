@@ -38,6 +38,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] LOWEST = {KeyCodec.START};
     private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
+    private static final byte[] PAST_ALL_NAMES = {(byte) 0xFF};
 
     private static final NavigableMap<byte[], Optional<Value>> NO_CHANGES =
             Collections.unmodifiableNavigableMap(new TreeMap<>(Arrays::compareUnsigned));
@@ -197,11 +198,31 @@ public final class RowTable<K, V> implements Table<K, V> {
         }
     }
 
-    private static boolean hasSavedRows(ObjectType.TableSlot slot, TurnScope scope) {
+    static boolean hasSavedRows(ObjectType.TableSlot slot, TurnScope scope) {
         byte[] name = slot.name().getBytes(StandardCharsets.UTF_8);
         return !scope.delivery()
                 .rows(join(name, LOWEST), join(name, PAST_HIGHEST), 1, false)
                 .isEmpty();
+    }
+
+    /** A table in which the turn's object has rows, and which its class does not declare. */
+    static Optional<String> unknownTable(ObjectType type, TurnScope scope) {
+        NavigableMap<byte[], byte[]> declared = new TreeMap<>(Arrays::compareUnsigned);
+        for (String table : type.tables().keySet()) {
+            byte[] name = table.getBytes(StandardCharsets.UTF_8);
+            declared.put(join(name, LOWEST), join(name, PAST_HIGHEST));
+        }
+        declared.put(PAST_ALL_NAMES, PAST_ALL_NAMES);
+        byte[] from = LOWEST;
+        for (Map.Entry<byte[], byte[]> table : declared.entrySet()) {
+            List<Delivery.SavedRow> between = scope.delivery().rows(from, table.getKey(), 1, false);
+            if (!between.isEmpty()) {
+                byte[] whole = between.getFirst().key();
+                return Optional.of(new String(whole, 0, KeyCodec.nameLength(whole), StandardCharsets.UTF_8));
+            }
+            from = table.getValue();
+        }
+        return Optional.empty();
     }
 
     private static ValueException assigned(ObjectType.TableSlot slot) {

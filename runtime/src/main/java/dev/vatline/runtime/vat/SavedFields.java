@@ -10,7 +10,6 @@ import dev.vatline.values.UnknownComponents;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
-import dev.vatline.values.Values;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,7 +24,7 @@ final class SavedFields {
 
     private SavedFields() {}
 
-    static void read(ValueReader in, LiveObject object, boolean isChecked) {
+    static void read(ValueReader in, LiveObject object, boolean isChecked, TurnScope scope) {
         in.expectSaved();
         in.startFields();
         Migrator migration = migration(in, object.type());
@@ -60,8 +59,12 @@ final class SavedFields {
                 throw error.in(SavedState.place(object.type(), name));
             }
         }
-        if (present < slots.length) {
-            initialize(object, isPresent, migration != null, isChecked);
+        List<ObjectType.Slot> missing = present < slots.length ? missing(object.type(), isPresent) : List.of();
+        if (!isChecked) {
+            Renames.requireNone(object, missing, scope);
+        }
+        if (!missing.isEmpty()) {
+            initialize(object, missing, migration != null);
         }
         if (migration != null && earlier != null) {
             requireTaken(earlier, takenNames, object.type());
@@ -112,23 +115,21 @@ final class SavedFields {
         }
     }
 
-    /** Runs the initializers of the fields that were not saved, in Java's order: an ancestor's first. */
-    private static void initialize(LiveObject object, boolean[] isPresent, boolean isMigrating, boolean isChecked) {
-        ObjectType type = object.type();
-        List<ObjectType.Slot> missing = Arrays.stream(type.slotsInOrder())
+    /** The fields that were not saved, in the order of their initializers: an ancestor's first. */
+    private static List<ObjectType.Slot> missing(ObjectType type, boolean[] isPresent) {
+        return Arrays.stream(type.slotsInOrder())
                 .filter(slot -> !isPresent[slot.index()])
                 .sorted(Comparator.comparingInt(slot -> ancestors(slot.field().getDeclaringClass())))
                 .toList();
+    }
+
+    private static void initialize(LiveObject object, List<ObjectType.Slot> missing, boolean isMigrating) {
+        ObjectType type = object.type();
         for (ObjectType.Slot slot : missing) {
             try {
                 if (!isMigrating && type.needsConstructor(slot.field())) {
                     throw ValueException.wrongType(
                             "the object was saved without it, and only its constructor sets it: add a @Migration");
-                }
-                if (!isChecked && !isMigrating && mayBeRenamed(slot, object)) {
-                    throw ValueException.wrongType("the object was saved without it, and with the unknown "
-                            + Values.quote(object.unknownFields().getFirst().name())
-                            + ": mark it @SavedAs if it was renamed, and otherwise give it an initializer");
                 }
                 Object first = Initializers.run(
                         slot.field(), object.instance(), slot.shape().ofAbsent());
@@ -137,10 +138,6 @@ final class SavedFields {
                 throw error.in(SavedState.place(type, slot.label().text()));
             }
         }
-    }
-
-    private static boolean mayBeRenamed(ObjectType.Slot missing, LiveObject object) {
-        return !object.unknownFields().isEmpty() && !Initializers.hasInitializer(missing.field());
     }
 
     private static int ancestors(Class<?> type) {

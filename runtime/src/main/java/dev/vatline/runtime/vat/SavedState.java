@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.values.Label;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
@@ -10,6 +11,7 @@ import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.ValueWriter;
 import dev.vatline.wire.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's saved form: a list of the format's version, its class, the interface that it was exported under (null
  * for its class's only one) and its fields by name (null for a vat's first object, until its constructor has run).
- * If its fields share anything that can change, a fifth item says where.
+ * If its fields share anything that can change, a fifth item says where. If a class-path object has had tables, the third item
+ * is a list of that interface and their names.
  */
 public final class SavedState {
     private static final int VERSION = 1;
@@ -28,7 +31,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(new Label(className), interfaceName, out);
+            writeHeader(new Label(className), interfaceName, List.of(), out);
             out.value(null);
             out.endList();
         });
@@ -48,7 +51,9 @@ public final class SavedState {
             RowTable.requireOwn(object.instance(), table, scope);
         }
         Value state = ValueWriter.write(scope, out -> {
-            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), out);
+            List<String> tables =
+                    code.areUpgradesChecked() || Names.isHost(object.name()) ? List.of() : object.tablesToList();
+            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), tables, out);
             out.restore(scope.kept());
             out.keepSharing();
             out.startFields(object.type().form());
@@ -122,16 +127,26 @@ public final class SavedState {
                 throw ValueException.unsupported("the object was saved by a newer version of Vatline");
             }
             ObjectType type = ObjectType.of(code.durableClass(in.nextName()));
-            LiveObject object = new LiveObject(name, type, (String) in.nextValue(Scalar.STRING));
+            LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
             if (in.nextItem() && !in.isNull()) {
                 object.restore(scope);
                 scope.begin(object);
                 in.onUnknown(scope.kept());
                 in.share(sharedIn(state));
-                SavedFields.read(in, object, code.areUpgradesChecked());
+                SavedFields.read(in, object, code.areUpgradesChecked(), scope);
             }
             return object;
         });
+    }
+
+    @SuppressWarnings("unchecked")
+    private static LiveObject withHeader(long name, ObjectType type, @Nullable Object item) {
+        if (item instanceof List<?> names) {
+            LiveObject object = new LiveObject(name, type, (String) names.getFirst());
+            object.savedWith((List<String>) names.subList(1, names.size()));
+            return object;
+        }
+        return new LiveObject(name, type, (String) item);
     }
 
     /** Finds the unknown components in an object's fields. */
@@ -143,16 +158,25 @@ public final class SavedState {
                     SavedFields.scan(in, type, found);
                     break;
                 }
+                in.skip();
             }
             return type;
         });
     }
 
-    private static void writeHeader(Label className, @Nullable String interfaceName, ValueWriter out) {
+    private static void writeHeader(
+            Label className, @Nullable String interfaceName, List<String> tables, ValueWriter out) {
         out.startList(USUAL_ITEMS);
         out.value(VERSION);
         out.label(className);
-        out.value(interfaceName);
+        if (tables.isEmpty()) {
+            out.value(interfaceName);
+        } else {
+            out.startList(1 + tables.size());
+            out.value(interfaceName);
+            tables.forEach(out::value);
+            out.endList();
+        }
     }
 
     static String place(ObjectType type, String field) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects and rows that have had no turn through some versions. {@code -Dseeds=N} runs more random chains. */
 class SleepingObjectsTest {
@@ -75,6 +76,73 @@ class SleepingObjectsTest {
         assertThat(app.run("")).startsWith("parked: ");
         app.switchTo(1);
         assertThat(app.run("")).isEqualTo("12345");
+    }
+
+    @Test
+    void norCanARecordsMigrationTakeAComponentThatWouldBeNull() {
+        Versions app = new Versions(source("record R(long cents) {} R r = new R(5);", "", "r"));
+        String taking = "record R(String text) { record Old(long cents, %s unit) {}"
+                + " @Migration(from = 1) static R of(Old old) { return new R(old.cents() + \" \" + old.unit()); } } R r;";
+        assertThat(app.upgrade(source(taking.formatted("String"), "", "r")))
+                .singleElement()
+                .asString()
+                .startsWith("app.A.r.unit would be null");
+        assertThat(app.upgrade(source(taking.formatted("Optional<String>"), "", "r")))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("R[text=5 Optional.empty]");
+    }
+
+    @Test
+    void norCanARecordGainOneWhileItsObjectGainsAMigration() {
+        Versions app = new Versions(source("record R(long cents) {} R r = new R(5); long limit;", "", "r"));
+        assertThat(app.upgrade(
+                        source("record R(long cents, String unit) {} R r; " + TAKING.formatted("long", ""), "", "r")))
+                .singleElement()
+                .asString()
+                .startsWith("app.A.r.unit would be null");
+    }
+
+    @Test
+    void aClusterThatNeverRanARecordsFormCanKeepItsMigration() {
+        String later = "record R(String text) { record Old(String unit) {}"
+                + " @Migration(from = 1) static R of(Old old) { return new R(old.unit()); } } R r;";
+        Versions app = new Versions(source("", "", "0"));
+        assertThat(app.upgrade(source(later, "", "1"))).isEmpty();
+        assertThat(app.upgrade(source(later, "", "2"))).isEmpty();
+    }
+
+    /** Both are saved as form 2, so the reader could not tell which it has. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "record None() {} @Migration(from = 1) void f(None old) {}"})
+    void aRecordThatHasAMigrationIsNotReplacedByOneInTheSameForm(String more) {
+        String euros = "record Euros(long n) { @Migration(from = 1) static Euros of(int n) { return new Euros(n); } }";
+        Versions app = new Versions(source(euros + " Euros sum = new Euros(5);", "", "sum"));
+        String cents = euros + more
+                + " record Cents(long n) { @Migration(from = 1) static Cents of(Euros old) { return new Cents(100 * old.n()); } %s } Cents sum;";
+        assertThat(app.upgrade(source(cents.formatted(""), "", "sum")))
+                .singleElement()
+                .asString()
+                .startsWith("app.A.sum#2 may have been saved by the record that its migration takes");
+
+        String third = cents.formatted(
+                "record Two(long n) {} @Migration(from = 2) static Cents of(Two old) { return new Cents(100 * old.n()); }");
+        assertThat(app.upgrade(source(third, "", "sum"))).isEmpty();
+        assertThat(app.run("")).isEqualTo("Cents[n=500]");
+    }
+
+    @Test
+    void aRecordThatAMigrationTakesCanGainOneIfThatIsMeant() {
+        String cents =
+                "record Cents(long n) { @Migration(from = 1) static Cents of(Euros old) { return new Cents(100 * old.n()); } } Cents sum;";
+        Versions app = new Versions(source("record Euros(long n) {} Euros sum = new Euros(5);", "", "sum"));
+        assertThat(app.upgrade(source("record Euros(long n) {}" + cents, "", "sum")))
+                .isEmpty();
+        String third =
+                "record Euros(long n) { record Old(long n) {} @Migration(from = 1) static Euros of(Old old) { return new Euros(old.n()); } }"
+                        + cents;
+        assertThat(app.upgrade(Jars.compile(source(third, "", "sum")), true)).isEmpty();
+        assertThat(app.upgrade(source(third, "", "sum.n()"))).isEmpty();
+        assertThat(app.run("")).isEqualTo("500");
     }
 
     @Test

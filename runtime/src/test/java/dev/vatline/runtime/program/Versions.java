@@ -4,6 +4,7 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
@@ -23,6 +24,7 @@ final class Versions {
     private final long object;
     private Schema saved;
     private LoadedProgram current;
+    private boolean isChecked = true;
 
     Versions(String source) {
         this(Jars.compile(source));
@@ -67,6 +69,11 @@ final class Versions {
     void force(String source) {
         current = LoadedProgram.load(Jars.compile(source));
         programs.add(current);
+    }
+
+    /** From now on versions run as on the class path. */
+    void stopChecking() {
+        isChecked = false;
     }
 
     /** Another object of the class, made by the present version. */
@@ -118,8 +125,8 @@ final class Versions {
     }
 
     private Turn runTurn(Delivery delivery) {
-        return new TurnRunner(
-                        new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), current.codeOf("app"))
+        Code code = isChecked ? current.codeOf("app") : name -> current.durableClass(name);
+        return new TurnRunner(new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), code)
                 .run(_ -> null);
     }
 }

@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What one version of a program does with the state that another saved. */
 class VersionsTest {
@@ -132,7 +133,6 @@ class VersionsTest {
     }
 
     @Test
-    @ExpectedToFail("nothing checks a class-path program's tables against what it saved")
     void soDoesATable() {
         Class<?>[] running = {WithRows.class};
         Bench bench = Jars.bench(_ -> running[0]);
@@ -142,13 +142,56 @@ class VersionsTest {
     }
 
     @Test
-    @ExpectedToFail("nothing tells a class-path program's renamed field from a new one that has an initializer")
     void andAFieldThatHasAnInitializer() {
         Class<?>[] running = {Before.class};
         Bench bench = Jars.bench(_ -> running[0]);
         long object = bench.create("Before");
         running[0] = RenamedAndInitialized.class;
         assertThat(bench.call(object, "show").isParked()).isTrue();
+    }
+
+    /** Each row has the members of two versions, and what the second shows of {@code b}. Code that is checked lists no tables. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Table<Long, Long> a = table(); { a.put(1L, 5L); } | long b = 1;                                    | b         | parked
+            long a = 5;                                       | Table<Long, Long> b = table();                 | b.get(1L) | parked
+            Map<Long, Long> b = Map.of(1L, 5L);               | Table<Long, Long> b = table();                 | b.get(1L) | parked
+            long a = 5;                                       | @SavedAs("typo") long b = 1;                   | b         | parked
+            long a = 5; | long b; record Old() {} @Migration(from = 1) void f(Old old) {}                      | b         | parked
+            Table<Long, Long> z = table(); { z.put(1L, 5L); } | Table<Long, Long> b = table(), zz = table();   | b.get(1L) | parked
+            Table<Long, Long> bb = table(); { bb.put(1L, 5L); } | Table<Long, Long> b = table(), c = table();  | b.get(1L) | parked
+            Table<Long, Long> a = table(); { a.put(1L, 5L); } | @SavedAs("a") Table<Long, Long> b = table();   | b.get(1L) | 5
+            Table<Long, Long> a = table(); { a.put(1L, 5L); } | @SavedAs("b") Table<Long, Long> b = table();   | b.get(1L) | null
+            Table<Long, Long> a = table(); { a.put(1L, 5L); } | Table<Long, Long> a = table(), b = table();    | b.get(1L) | null
+            Table<Long, Long> a = table();                    | Table<Long, Long> b = table();                 | b.get(1L) | null
+            long a = 5;                                       | @SavedAs("b") long b = 1;                      | b         | 1
+            long a = 5; | long b; record Old(long a) {} @Migration(from = 1) void f(Old old) { b = old.a(); }  | b         | 5
+            long a; Table<Long, Long> b = table(); { b.put(1L, 5L); } | Table<Long, Long> b = table();         | b.get(1L) | 5
+            """)
+    void onTheClassPathWhatIsNewMustNotBeWhatIsGone(String first, String second, String shown, String expected) {
+        for (boolean isListed : List.of(true, false)) {
+            Versions app = new Versions(source(first, "", "0"));
+            if (isListed) {
+                app.stopChecking();
+                app.run("");
+            }
+            app.stopChecking();
+            app.force(source(second, "", shown));
+            assertThat(List.of(app.run(""), app.run(""))).allMatch(result -> result.startsWith(expected));
+        }
+    }
+
+    @Test
+    void aTableThatIsOnlyEmptyIsNotTakenForANewOne() {
+        Versions app = new Versions(source("Table<Long, Long> queue = table();", "", "queue.get(1L)"));
+        app.stopChecking();
+        app.force(source(
+                "Table<Long, Long> queue = table(), log = table();", "case '' -> log.put(1L, 5L);", "log.get(1L)"));
+        assertThat(app.run("")).isEqualTo("5");
+        app.switchTo(1);
+        assertThat(app.run("")).isEqualTo("null");
+        app.switchTo(2);
+        assertThat(app.run("show")).isEqualTo("5");
     }
 
     static final class RenamedAndInitialized extends Durable<Void> implements Shown {

@@ -1,0 +1,51 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.SavedAs;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Stands in for an upgrade's check on the class path. An object that lacks one field or table of its class, and has another
+ * that the class does not know, may have had it renamed.
+ */
+final class Renames {
+    private Renames() {}
+
+    /** Throws if one of these fields, or a table that the object was not saved with, may be an old one under a new name. */
+    static void requireNone(LiveObject object, List<ObjectType.Slot> missing, TurnScope scope) {
+        if (missing.isEmpty() && object.hasListedTables()) {
+            return;
+        }
+        List<Field> added = new ArrayList<>();
+        missing.forEach(slot -> added.add(slot.field()));
+        for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
+            // Earlier releases listed no tables, so there only its rows show that the object has had one.
+            if (!object.savedTables().contains(table.name()) && !RowTable.hasSavedRows(table, scope)) {
+                added.add(table.field());
+            }
+        }
+        added.removeIf(Renames::isDeclaredNew);
+        if (added.isEmpty()) {
+            return;
+        }
+        Optional<String> unknown = object.unknownFields().isEmpty()
+                ? RowTable.unknownTable(object.type(), scope)
+                : Optional.of(object.unknownFields().getFirst().name());
+        if (unknown.isPresent()) {
+            String name = added.getFirst().getName();
+            throw ValueException.wrongType("the object was saved without it, and with the unknown "
+                            + Values.quote(unknown.get())
+                            + ": mark it @SavedAs with its old name if it was renamed, and with its own if it is new")
+                    .in(SavedState.place(object.type(), name));
+        }
+    }
+
+    private static boolean isDeclaredNew(Field field) {
+        SavedAs savedAs = field.getAnnotation(SavedAs.class);
+        return savedAs != null && savedAs.value().equals(field.getName());
+    }
+}
