@@ -9,9 +9,9 @@ With this forced on for every kernel, 2,400 random runs found no false alarm and
 
 **Cost.** In such a kernel, each link's first frames after an election wait for one round trip. Other kernels are not affected.
 
-**Left.** The mark is in the leader's memory. If it changes before the peer has answered, the next leader counts the held frames as sent. That needs a stored mark for each link.
+That mark was only in the leader's memory, so [a check by the receiver](bug-new-calls-took-lost-numbers.md) has replaced it.
 
-**Test.** `OverriddenPastTest`, which also has the case that is left.
+**Test.** `OverriddenPastTest`.
 
 ## Going on after a peer has seen the loss
 

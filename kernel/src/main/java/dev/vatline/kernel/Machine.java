@@ -23,6 +23,7 @@ import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
@@ -82,6 +83,8 @@ final class Machine implements Kernel {
             // Programs on the class path are upgraded by restarting their nodes.
             hosting.parking.parkedTurns.retryAll("");
             if (Restored.take(store)) {
+                // The term that its rows name was another cluster's.
+                protocol.links.doubt();
                 hosting.clients.disownAll();
                 protocol.router.endStep();
             }
@@ -122,8 +125,8 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void doubtLinks() {
-        protocol.links.doubt();
+    public void lead(int term, IntPredicate mayHaveLostAfter) {
+        protocol.links.lead(term, mayHaveLostAfter);
     }
 
     @Override

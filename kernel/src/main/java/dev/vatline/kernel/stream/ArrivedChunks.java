@@ -67,7 +67,11 @@ final class ArrivedChunks {
     }
 
     void removeAll(int peer) {
-        SortedMap<Long, ArrivedParts> ofPeer = bundles.subMap(Position.of(peer, 0), Position.last(peer));
+        removeAfter(peer, 0);
+    }
+
+    void removeAfter(int peer, long sequence) {
+        SortedMap<Long, ArrivedParts> ofPeer = bundles.subMap(Position.of(peer, sequence), false, Position.last(peer), false);
         ofPeer.values().forEach(ArrivedParts::clear);
         ofPeer.clear();
     }

@@ -56,10 +56,6 @@ final class Link {
     private long probeMillis = NEVER;
     private long owedSinceMillis = NEVER;
     private long silentSinceMillis = NEVER;
-
-    /** Until a peer that is doubted has been heard: the last frame that had been sealed before. */
-    private long doubtedAfter = NEVER;
-
     private int probes;
     private boolean owesReport;
     private boolean asks;
@@ -87,15 +83,6 @@ final class Link {
 
     long dueMillis() {
         return Math.min(transmitMillis, probeMillis);
-    }
-
-    void doubt() {
-        doubtedAfter = Math.min(doubtedAfter, outbox.sealed());
-    }
-
-    /** The last frame that the peer can rightly have had. */
-    long mostSent() {
-        return Math.min(doubtedAfter, outbox.sealed());
     }
 
     /** How long frames have waited with no acknowledgment of any. */
@@ -136,7 +123,7 @@ final class Link {
 
     void heard(Packet packet, long nowMillis) {
         isSilent = false;
-        doubtedAfter = NEVER;
+        outbox.confirmFork(packet.passedStamp());
         silentSinceMillis = NEVER;
         heard(packet.report(), nowMillis);
         stuck = packet.stuck() != null
@@ -276,16 +263,12 @@ final class Link {
     /** Light flows may borrow from later grants when heavy ones have used the window, or they would wait for a round trip. */
     private boolean maySendShared() {
         return outbox.unsent.hasShared()
-                && (hasRoom() || (!isOverdrawn && !awaitsPeer() && outbox.unsent.isSharedLight()));
-    }
-
-    private boolean awaitsPeer() {
-        return isSilent || doubtedAfter != NEVER;
+                && (hasRoom() || (!isOverdrawn && !isSilent && outbox.unsent.isSharedLight()));
     }
 
     private boolean hasRoom() {
         long cost = flight.cost();
-        return !awaitsPeer()
+        return !isSilent
                 && cost < windowBytes
                 && (cost < grants.allowanceBytes()
                         || flight.totalCost() < settings.caps().leavingBytes());
@@ -306,6 +289,8 @@ final class Link {
                 outbox.acknowledged(),
                 asks,
                 report,
+                outbox.passedStamp(),
+                chunks.isEmpty() ? List.of() : outbox.forks(),
                 chunks,
                 tellsOfStuck ? gate.stuck(peer) : null);
         boolean isAwaited = asks || !chunks.isEmpty();

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Links {
     private final Grants grants;
     private final Flight.Total flying = new Flight.Total();
     private final ArrivedChunks arrivedChunks;
+    private final Doubts doubts;
     private final Table<Outbox.Marks> marks;
     private final Table<Bundle> bundles;
     private final Map<Integer, Link> links = new HashMap<>();
@@ -60,7 +62,6 @@ public final class Links {
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nowMillis;
-    private boolean isInDoubt;
 
     /** @param waitingWork how many turns and other tasks could run now */
     public Links(
@@ -84,6 +85,7 @@ public final class Links {
                 settings.caps().leavingBytes(),
                 () -> waitingWork.getAsLong() + gate.movingFrames());
         arrivedChunks = new ArrivedChunks(store);
+        doubts = new Doubts(store);
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
     }
@@ -302,18 +304,30 @@ public final class Links {
             return;
         }
         Packet packet = Packet.decode(bytes);
+        List<Fork> forks = packet.forks().isEmpty() ? List.of() : Fork.ahead(packet.forks(), link(peer).outbox.passedStamp());
+        boolean isForked = !forks.isEmpty() && gate.highest(peer) > forks.getFirst().after();
+        if (!forks.isEmpty() && !isForked) {
+            // They could only be parts of bundles that the peer has lost.
+            arrivedChunks.removeAfter(peer, forks.getFirst().after());
+        }
         List<List<Envelope>> opened = new ArrayList<>();
-        for (Chunk chunk : packet.chunks()) {
+        for (Chunk chunk : isForked ? List.<Chunk>of() : packet.chunks()) {
             opened.add(isNew(peer, chunk) ? arrivedChunks.open(peer, chunk) : List.of());
         }
         Link link = link(peer);
-        if (packet.report().highest() > link.mostSent() || packet.acknowledged() > gate.received(peer)) {
+        long mostSent = link.outbox.mostSent(packet.passedStamp());
+        if (packet.report().highest() > mostSent || packet.acknowledged() > gate.received(peer)) {
             throw new LostHistoryException("kernel " + peer + " has had "
                     + packet.report().highest() + " frames from kernel "
                     + self + " and has been told that " + packet.acknowledged() + " of its own arrived, but kernel "
-                    + self + " remembers " + link.mostSent() + " and " + gate.received(peer));
+                    + self + " remembers " + mostSent + " and " + gate.received(peer));
         }
         link.heard(packet, nowMillis);
+        if (isForked) {
+            link.oweReport(nowMillis, true);
+        } else if (!forks.isEmpty()) {
+            link.outbox.passPeersFork(forks.getLast().stamp());
+        }
         if (abandonments.releaseReport(peer, link.outbox.acknowledged())) {
             link.oweReport(nowMillis, false);
         }
@@ -331,10 +345,14 @@ public final class Links {
         }
     }
 
-    /** Has every link wait for its peer's word, before it sends a frame. */
+    /** Has every link's next frame start a {@link Fork}. */
     public void doubt() {
-        isInDoubt = true;
-        links.values().forEach(Link::doubt);
+        doubts.add();
+    }
+
+    /** Notes this leader's term, and {@linkplain #doubt doubts} if commits may have been lost after the last leader's. */
+    public void lead(int term, IntPredicate mayHaveLostAfter) {
+        doubts.lead(term, mayHaveLostAfter);
     }
 
     public void routeChanged(int peer) {
@@ -375,6 +393,7 @@ public final class Links {
                 waiting.add(link);
             }
         }
+        doubts.seal();
         touched.clear();
         touchedDueMillis = Long.MAX_VALUE;
     }
@@ -460,12 +479,9 @@ public final class Links {
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, storedMarks(peer));
+            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, doubts, storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
-            if (isInDoubt) {
-                link.doubt();
-            }
         }
         return link;
     }

@@ -9,20 +9,36 @@ import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
 final class Outbox {
 
-    /** What is stored of a link beside its bundles. */
-    record Marks(long sent, long acknowledged, long passed, long backlogBytes) {
-        static final Marks START = new Marks(0, 0, 0, 0);
+    /**
+     * What is stored of a link beside its bundles.
+     *
+     * @param doubts how many {@link Doubts} there had been when its last frame was sealed
+     * @param forks those that the peer has not confirmed
+     * @param passedStamp the last of the peer's forks that this kernel has passed
+     */
+    record Marks(long sent, long acknowledged, long passed, long backlogBytes, long doubts, List<Fork> forks, long passedStamp) {
+        static final Marks START = new Marks(0, 0, 0, 0, 0, List.of(), Fork.NONE);
 
         void write(Encoder out) {
             out.number(sent).number(acknowledged).number(passed).number(backlogBytes);
+            if (doubts > 0 || passedStamp != Fork.NONE) {
+                out.number(doubts).list(forks, Fork::write).number(passedStamp);
+            }
         }
 
         static Marks read(Decoder in) {
-            return new Marks(in.number(), in.number(), in.number(), in.number());
+            long sent = in.number();
+            long acknowledged = in.number();
+            long passed = in.number();
+            long backlogBytes = in.number();
+            return in.remaining() == 0
+                    ? new Marks(sent, acknowledged, passed, backlogBytes, 0, List.of(), Fork.NONE)
+                    : new Marks(sent, acknowledged, passed, backlogBytes, in.number(), in.list(Fork::read), in.number());
         }
     }
 
@@ -33,19 +49,27 @@ final class Outbox {
     private final Store store;
     private final int inlineBytes;
     private final Table<Bundle> bundles;
+    private final Doubts doubts;
     private final List<Envelope> unsealed = new ArrayList<>();
     private long sent;
     private long acknowledged;
     private long passed;
     private long backlogBytes;
+    private long sealedDoubts;
+    private List<Fork> forks;
+    private long passedStamp;
 
     /** @param inlineBytes a bundle of this size or more has its bytes in a blob, so that dropping it does not read them */
-    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, Marks marks) {
+    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, Doubts doubts, Marks marks) {
         this.peer = peer;
         this.store = store;
         this.inlineBytes = Math.min(inlineBytes, store.partBytes());
         unsent = new SendQueue(store.partBytes() / 2);
         this.bundles = bundles;
+        this.doubts = doubts;
+        sealedDoubts = marks.doubts;
+        forks = marks.forks;
+        passedStamp = marks.passedStamp;
         sent = marks.sent;
         acknowledged = marks.acknowledged;
         passed = marks.passed;
@@ -54,7 +78,7 @@ final class Outbox {
     }
 
     Marks marks() {
-        return new Marks(sent, acknowledged, passed, backlogBytes);
+        return new Marks(sent, acknowledged, passed, backlogBytes, sealedDoubts, forks, passedStamp);
     }
 
     long sent() {
@@ -63,6 +87,28 @@ final class Outbox {
 
     long sealed() {
         return sent - unsealed.size();
+    }
+
+    /** The last frame that a peer which has passed this fork can rightly have had. */
+    long mostSent(long stamp) {
+        return Math.min(sealed(), Fork.mostHad(forks, stamp));
+    }
+
+    List<Fork> forks() {
+        return forks;
+    }
+
+    /** The peer has passed this fork, and so all before it. */
+    void confirmFork(long stamp) {
+        forks = Fork.ahead(forks, stamp);
+    }
+
+    long passedStamp() {
+        return passedStamp;
+    }
+
+    void passPeersFork(long stamp) {
+        passedStamp = stamp;
     }
 
     long acknowledged() {
@@ -87,6 +133,12 @@ final class Outbox {
     void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis) {
         if (unsealed.isEmpty()) {
             return;
+        }
+        if (sealedDoubts < doubts.count()) {
+            sealedDoubts = doubts.count();
+            long lastStamp = forks.isEmpty() ? Fork.NONE : forks.getLast().stamp();
+            Fork fork = new Fork(Math.max(store.timeMillis(), lastStamp + 1), sealed());
+            forks = Stream.concat(forks.stream(), Stream.of(fork)).toList();
         }
         unsent.expect(unsealed, flyingCost, windowBytes, nowMillis);
         long first = sealed() + 1;

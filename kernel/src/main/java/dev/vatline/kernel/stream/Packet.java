@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param wantedBytes what the sender has on its way or waiting
  * @param acknowledged how far the receiver has told the sender that it had got
  * @param asks whether the sender wants the receiver's report at once
+ * @param passedStamp adds to the report: the last of the receiver's forks that the sender has passed
+ * @param forks what the receiver must pass before it takes the chunks
  * @param stuck adds to the report, now and then, while a frame stays at the gate
  */
 record Packet(
@@ -21,9 +23,13 @@ record Packet(
         long acknowledged,
         boolean asks,
         Report report,
+        long passedStamp,
+        List<Fork> forks,
         List<Chunk> chunks,
         @Nullable StuckFrames stuck) {
     private static final int VERSION = 2;
+    private static final int ASKS = 1;
+    private static final int HAS_FORKS = 2;
 
     /**
      * What a kernel has committed of the link into it.
@@ -50,11 +56,15 @@ record Packet(
 
     byte[] encode() {
         Encoder out = new Encoder(chunks.isEmpty() ? 64 : 512);
+        boolean hasForks = passedStamp != Fork.NONE || !forks.isEmpty();
         report.write(out.tag(VERSION)
                 .number(number)
                 .number(wantedBytes)
                 .number(acknowledged)
-                .flag(asks));
+                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0)));
+        if (hasForks) {
+            out.number(passedStamp).list(forks, Fork::write);
+        }
         out.list(chunks, Chunk::write);
         if (stuck != null) {
             stuck.write(out);
@@ -68,12 +78,19 @@ record Packet(
             if (version != VERSION) {
                 throw new MalformedException("a packet has format " + version + ", and this release reads " + VERSION);
             }
+            long number = in.amount();
+            long wantedBytes = in.amount();
+            long acknowledged = in.amount();
+            int flags = in.below(2 * HAS_FORKS);
+            boolean hasForks = (flags & HAS_FORKS) != 0;
             return new Packet(
-                    in.amount(),
-                    in.amount(),
-                    in.amount(),
-                    in.flag(),
+                    number,
+                    wantedBytes,
+                    acknowledged,
+                    (flags & ASKS) != 0,
                     Report.read(in),
+                    hasForks ? in.amount() : Fork.NONE,
+                    hasForks ? in.list(Fork::read) : List.of(),
                     in.list(Chunk::read),
                     in.remaining() > 0 ? StuckFrames.read(in) : null);
         });

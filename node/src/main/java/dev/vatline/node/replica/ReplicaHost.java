@@ -1,7 +1,6 @@
 package dev.vatline.node.replica;
 
 import dev.vatline.base.MalformedException;
-import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.Output;
@@ -381,9 +380,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void open(Leadership finality) {
         driver = leaders.startKernel(group, finality, loop, this, recorders.get());
-        if (Replica.isOverrideBetween(0, term)) {
-            driver.tell(Kernel::doubtLinks);
-        }
+        driver.tell(kernel -> kernel.lead(term, history::mayHaveLostAfter));
         tellOfGone();
         started();
         placeWaitingClients();
@@ -440,6 +437,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void leaderChanged(int leader, int newTerm) {
+        if (leader != Replica.NOBODY) {
+            history.sawLeader(newTerm);
+        }
         if (leader != self && leader != Replica.NOBODY) {
             leaders.lostHistories().forget(group);
         }

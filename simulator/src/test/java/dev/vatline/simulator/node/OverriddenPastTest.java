@@ -21,7 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an override has given up is never held against its kernel again. */
 class OverriddenPastTest {
@@ -146,17 +147,38 @@ class OverriddenPastTest {
     }
 
     @Test
-    @ExpectedToFail("a new leader cannot tell the frames that its predecessor held back from those that were sent")
     void norIsItIfTheLeaderChangesBeforeThePeerIsHeard() {
         Supplier<String> diary = giveUpAOneWayCall();
-        Cut cut = world.isolate("west");
-        dictate("after");
-        world.leaderOf(kernel).crash();
-        world.run(A_WHILE);
-        cut.mend();
-        world.run(A_WHILE);
+        dictateUnheardAndChangeLeader();
 
         assertArrivedOrStopped(diary);
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void norIfTheKeepersMissThatItsFoldersAreOld(int replicas) {
+        Supplier<String> diary = loseAOneWayCallUnnoticed(replicas);
+        dictate("after");
+
+        assertArrivedOrStopped(diary);
+    }
+
+    @Test
+    void norIfThatKernelsLeaderChangesToo() {
+        Supplier<String> diary = loseAOneWayCallUnnoticed(3);
+        dictateUnheardAndChangeLeader();
+
+        assertArrivedOrStopped(diary);
+    }
+
+    @Test
+    void aCallArrivesOnceIfNothingWasLost() {
+        Supplier<String> diary = startDiary(3);
+        dictate("before");
+        putBack(saveDisks());
+        dictateUnheardAndChangeLeader();
+
+        assertThat(diary.get()).isEqualTo("beforeafter");
     }
 
     @Test
@@ -183,7 +205,40 @@ class OverriddenPastTest {
 
     /** Returns what reads the diary, which has had that call. */
     private Supplier<String> giveUpAOneWayCall() {
-        start(3, WESTERN, "west");
+        Supplier<String> diary = startDiary(3);
+        Map<SimulatedNode, Image> old = saveDisks();
+        dictate("before");
+        putBack(old);
+        override();
+        return diary;
+    }
+
+    /** The same, but the call is lost before the keepers have heard of its commit. */
+    private Supplier<String> loseAOneWayCallUnnoticed(int replicas) {
+        Supplier<String> diary = startDiary(replicas);
+        world.run(A_WHILE);
+        Map<SimulatedNode, Image> old = saveDisks();
+        try (Client client = client()) {
+            client.await(client.lookup("aide", Scribe.class).dictate("before"));
+        }
+        world.run(Duration.ofMillis(200));
+        putBack(old);
+        assertThat(diary.get()).isEqualTo("before");
+        assertThat(serves()).as("nobody has noticed").isTrue();
+        return diary;
+    }
+
+    private void dictateUnheardAndChangeLeader() {
+        Cut cut = world.isolate("west");
+        dictate("after");
+        world.leaderOf(kernel).crash();
+        world.run(A_WHILE);
+        cut.mend();
+        world.run(A_WHILE);
+    }
+
+    private Supplier<String> startDiary(int replicas) {
+        start(replicas, WESTERN, "west");
         Client reader = world.clientProcess("reader", "east", options -> options.onKernel(0))
                 .client();
         Diary diary = reader.await(
@@ -191,10 +246,6 @@ class OverriddenPastTest {
         reader.await(reader.create(
                 "aide", Scribe.class, Blueprint.of(Typist.class, diary).onKernel(kernel)));
         world.settle();
-        Map<SimulatedNode, Image> old = saveDisks();
-        dictate("before");
-        putBack(old);
-        override();
         return () -> reader.await(diary.read());
     }
 

@@ -1,0 +1,60 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import java.util.function.IntPredicate;
+
+/**
+ * Counts the times that a kernel's rows may have gone back. After each, a link's next frame starts a {@link Fork}, since it could
+ * otherwise take the number of a lost one and be dropped as a repeat.
+ *
+ * <p>The row only rides with other changes. If there are none, the next leader finds the same reasons for doubt.
+ */
+final class Doubts {
+    private static final byte[] KEY = {Space.HEADER.code(), 'D'};
+    private static final int FIRST_TERM = 1;
+
+    private final Store store;
+    private long count;
+    private int lastTerm;
+    private boolean isChanged;
+
+    Doubts(Store store) {
+        this.store = store;
+        byte[] row = store.rows().get(KEY);
+        if (row != null) {
+            Decoder in = new Decoder(row);
+            count = in.amount();
+            lastTerm = in.count();
+        } else if (store.isNew()) {
+            lastTerm = FIRST_TERM;
+        }
+    }
+
+    long count() {
+        return count;
+    }
+
+    void add() {
+        count++;
+        isChanged = true;
+    }
+
+    void lead(int term, IntPredicate mayHaveLostAfter) {
+        if (mayHaveLostAfter.test(lastTerm)) {
+            add();
+        }
+        lastTerm = term;
+        isChanged = true;
+    }
+
+    void seal() {
+        if (isChanged && store.hasChanges()) {
+            isChanged = false;
+            store.rowsToChange()
+                    .put(KEY, new Encoder().number(count).number(lastTerm).finish());
+        }
+    }
+}
