@@ -216,7 +216,7 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     /** A size that cannot be read must not pass for a table that is cut short. */
-    private static long size(RealDisk folder, String name) {
+    static long size(RealDisk folder, String name) {
         Path file = folder.path().resolve(name);
         try {
             return Files.size(file);

@@ -163,6 +163,27 @@ final class RocksCheckpointTest {
         assertThat(new RocksCheckpoints().inspect(disk).mark()).isEqualTo(newer);
     }
 
+    /** Damage would have the last write taken back, and a failure is only tried again. A link to itself fails its {@code stat}. */
+    @Test
+    void aTableWhoseSizeCannotBeReadIsNoDamage() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            for (int write = 0; write < 2; write++) {
+                checkpoint.write(List.of(Mark.origin(List.of(0)).toCell()));
+            }
+        }
+        String last = disk.list().stream()
+                .filter(name -> name.endsWith(".sst"))
+                .toList()
+                .getLast();
+        disk.delete(last);
+        Files.createSymbolicLink(folder.resolve(last), Path.of(last));
+
+        assertThatThrownBy(() -> new RocksCheckpoints().inspect(disk)).isExactlyInstanceOf(UncheckedIOException.class);
+        // RocksDB meets a lasting failure first. One that comes later is met here.
+        assertThatThrownBy(() -> RocksCheckpoint.size(disk, last)).isExactlyInstanceOf(UncheckedIOException.class);
+    }
+
     @Test
     void anEarlierWriteThatLacksItsTableIsDamage() {
         RealDisk disk = RealDisk.at(folder);
