@@ -13,6 +13,6 @@ Letting the newest always win is simpler. But then a clone stops a healthy node,
 seems older must come twice, 0.9 s apart. Without that, a healthy node exited in 9 of 1,500 random runs.
 
 **Cost.** The first dial to a node that has restarted is repeated. After a power cut, a node is let in once its old connections are reset, or after 0.9 s. Funnels are not checked, since they carry
-only kernels' packets. A node remembers 32 displaced processes of each name.
+only kernels' packets.
 
 **Test.** `TwinsTest`.

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,17 +32,18 @@ public final class Incarnations {
     /** A process's number has its wall clock at its start above these. The order is only a hint, since clocks can be wrong. */
     private static final int RANDOM_BITS = 20;
 
-    private static final int DISPLACED_PER_NODE = 32;
-
     /** Far below the size of a packet that a port reads from a connection that it has yet to admit. */
     private static final int MOST_TOLD = 1000;
 
     private static final class Name {
         final Set<PeerConnection> lines = new LinkedHashSet<>();
-        final SequencedSet<Long> displaced = new LinkedHashSet<>();
+        final DisplacedProcesses displaced = new DisplacedProcesses();
         long holder = Incarnation.UNKNOWN;
         long challenger = Incarnation.UNKNOWN;
         long challengedMillis;
+
+        /** Until then the holder, which has just been heard, counts as connected though it has no line. */
+        long connectingMillis = Long.MIN_VALUE;
     }
 
     private final Self self;
@@ -111,10 +111,13 @@ public final class Incarnations {
     synchronized @Nullable String meet(int node, long number, long nowMillis) {
         Name name = name(node);
         if (name.displaced.contains(number)) {
+            name.displaced.recall(number);
             return "another process has run under the name " + self.nameOf(node) + " since this one started";
         }
         // One that seems older may be dead, and its packets late. If it is not, it will try again.
-        if (name.holder != number && (!name.lines.isEmpty() || number < name.holder)) {
+        // So may one that seems newer, if its clock was ahead.
+        boolean isConnected = !name.lines.isEmpty() || nowMillis < name.connectingMillis;
+        if (name.holder != number && (isConnected || number < name.holder)) {
             if (name.challenger == Incarnation.UNKNOWN) {
                 name.challenger = number;
                 name.challengedMillis = nowMillis;
@@ -127,6 +130,9 @@ public final class Incarnations {
         if (name.holder != number) {
             displace(name, name.holder);
             name.holder = number;
+        }
+        if (name.lines.isEmpty()) {
+            name.connectingMillis = nowMillis + CHALLENGE_MILLIS;
         }
         return null;
     }
@@ -157,6 +163,7 @@ public final class Incarnations {
         Name name = name(line.node());
         if (name.holder == number) {
             name.lines.add(line);
+            name.connectingMillis = Long.MIN_VALUE;
             if (name.challenger != Incarnation.UNKNOWN) {
                 line.challenge(name.challenger);
             }
@@ -177,19 +184,20 @@ public final class Incarnations {
     }
 
     private static void displace(Name name, long number) {
-        if (number != Incarnation.UNKNOWN && name.displaced.add(number) && name.displaced.size() > DISPLACED_PER_NODE) {
-            name.displaced.removeFirst();
+        if (number != Incarnation.UNKNOWN) {
+            name.displaced.add(number);
         }
         if (name.holder == number) {
             name.holder = Incarnation.UNKNOWN;
             name.challenger = Incarnation.UNKNOWN;
             name.lines.forEach(PeerConnection::shut);
             name.lines.clear();
+            name.connectingMillis = Long.MIN_VALUE;
         }
     }
 
     private void addDisplaced(int node, List<Displaced> list) {
-        name(node).displaced.stream()
+        name(node).displaced.latest().stream()
                 .limit(MOST_TOLD - list.size())
                 .forEach(number -> list.add(new Displaced(node, number)));
     }

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of node 0's processes node 1 will talk to, while it is connected to none. */
 class IncarnationsTest {
@@ -44,17 +43,35 @@ class IncarnationsTest {
     }
 
     @Test
-    @ExpectedToFail("a node remembers only 32 displaced processes of each name")
     void howeverManyHaveFollowedIt() {
-        assertTheFirstStaysOutAfter(33);
+        assertTheFirstStaysOutAfter(1_000);
+    }
+
+    @Test
+    void andItIsToldSo() {
+        assertTheFirstStaysOutAfter(1_000);
+
+        assertThat(incarnations.introductionTo(0).displaced())
+                .hasSize(32)
+                .contains(new Incarnation.Displaced(0, 1));
+    }
+
+    /** The clock was set back between the two, so the dead one has the higher number. */
+    @Test
+    void aLatePacketOfADeadProcessDoesNotDisplaceOneThatHasJustBeenHeard() {
+        assertThat(incarnations.meet(0, 5, 0)).isNull();
+
+        assertThat(incarnations.meet(0, 9, 1)).isNotNull();
+        assertThat(incarnations.meet(0, 5, 2)).isNull();
     }
 
     private void assertTheFirstStaysOutAfter(int successors) {
         for (long number = 1; number <= 1 + successors; number++) {
-            assertThat(incarnations.meet(0, number, 0)).isNull();
+            assertThat(incarnations.meet(0, number, number * 1_000)).isNull();
         }
 
-        assertThat(incarnations.meet(0, 1, 0)).isNotNull();
-        assertThat(incarnations.meet(0, 1, 1_000)).isNotNull();
+        long laterMillis = (2 + successors) * 1_000L;
+        assertThat(incarnations.meet(0, 1, laterMillis)).isNotNull();
+        assertThat(incarnations.meet(0, 1, laterMillis + 1_000)).isNotNull();
     }
 }
