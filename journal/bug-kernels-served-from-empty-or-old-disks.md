@@ -14,7 +14,7 @@ If a peer noticed, three replicas only reopened in turn for ever, and `abandon` 
 - A replica that has seen a commit never founds its group, even if its folder vanishes while it runs.
 - A copy that has commits which its group lacks is set aside as `damaged-*`.
 
-An explicit first start would also cover a cluster that loses every disk at once. It was not taken, since it changes how every cluster is founded.
+A cluster that loses every data folder at once needs [a record outside them](bug-empty-folders-founded-a-new-cluster.md).
 
 **Cost.** A new kernel needs the map to have a leader, and a new map waits up to nine seconds for absent nodes. A restarted node's first leaders wait about two seconds if the keepers do not answer, and then serve unchecked until they do.
 The keepers commit up to twice a second under load. They know nothing of the last three seconds, and with one replica they share a disk with their own node's kernels.

@@ -20,6 +20,7 @@ import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -79,7 +80,7 @@ public final class Node implements Acceptor {
     private final ClusterTime time;
     private final ClockComparison clocks;
 
-    private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
+    private Node(Self self, Tuning tuning, NodeEnvironment machine, SparedFiles files, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
         firstLoop = machine.loops().getFirst();
@@ -95,7 +96,7 @@ public final class Node implements Acceptor {
                 seeds.split(),
                 opener.culprits(),
                 this::takeFromControl);
-        pasts = new KernelPasts(firstLoop, machine.storage());
+        pasts = new KernelPasts(firstLoop, files);
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
         var options = new PeerRouter.Options(
                 tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());
@@ -106,7 +107,7 @@ public final class Node implements Acceptor {
 
         load = new LoadMonitor(machine, shards, tuning.balances());
         PeerRouter peers = shards.first().peers;
-        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning.checkInMillis(), new FromMap());
+        map = new MapSync(firstLoop, self, files, pasts, peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
@@ -122,7 +123,7 @@ public final class Node implements Acceptor {
     }
 
     /**
-     * Reads one small file, and leaves the rest to the loops.
+     * Reads a few small files, and leaves the rest to the loops.
      *
      * @param founding the cluster's first charter, which is used until this node has saved a later one
      * @param bugs hears what a kernel threw that it never should. The node goes on without its uncommitted work.
@@ -134,8 +135,9 @@ public final class Node implements Acceptor {
             NodeEnvironment machine,
             Function<Topology, KernelOpener> opener,
             Consumer<Throwable> bugs) {
-        Self self = new Self(name, MapSync.load(machine.storage(), founding));
-        Node node = new Node(self, tuning, machine, opener.apply(self), bugs);
+        var files = new SparedFiles(machine.storage(), machine.spares(), RestoreMarks.isMarked(machine.storage()));
+        Self self = new Self(name, MapSync.load(files, founding));
+        Node node = new Node(self, tuning, machine, files, opener.apply(self), bugs);
         node.shards.tell(NodeLoop::start);
         node.firstLoop.execute(node.map::start);
         node.firstLoop.execute(() -> {

@@ -2,6 +2,7 @@ package dev.vatline.node;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Storage;
+import dev.vatline.node.file.Spares;
 import dev.vatline.node.load.Cpu;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Dialer;
@@ -21,6 +22,7 @@ public record NodeEnvironment(
         Loop control,
         Dialer dialer,
         Storage storage,
+        Spares spares,
         LogTuning logTuning,
         long seed,
         Supplier<Usage> usage,

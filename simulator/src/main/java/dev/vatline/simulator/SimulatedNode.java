@@ -22,6 +22,7 @@ public final class SimulatedNode {
     private final NodeStarter starter;
     private final Trace trace;
     private final SimulatedDisk disk;
+    private MemorySpares spares = new MemorySpares();
     private SimulatedProcess process;
     private @Nullable Node node;
     private long clockErrorMillis;
@@ -133,8 +134,14 @@ public final class SimulatedNode {
         }
     }
 
-    /** Loses power and everything on its disk. */
+    /** Loses power and everything on its disks. */
     public void destroy() {
+        loseDataFolder();
+        spares = new MemorySpares();
+    }
+
+    /** Loses power and its data folder, as when a volume is not mounted. What it keeps outside that stays. */
+    public void loseDataFolder() {
         losePower();
         note("loses its disk");
         disk.erase();
@@ -145,11 +152,12 @@ public final class SimulatedNode {
         return disk.copy();
     }
 
-    /** Loses power, and gets an earlier copy of its disk. */
+    /** Loses power, and gets an earlier copy of its disk. As with a snapshot of the machine, nothing newer is left. */
     public void restoreDisk(SimulatedDisk.Image image) {
         losePower();
         note("gets an old disk");
         disk.restore(image);
+        spares = new MemorySpares();
     }
 
     /** Loses power, and has one of its files damaged. */
@@ -265,7 +273,7 @@ public final class SimulatedNode {
     private void boot() {
         SimulatedProcess own = process;
         own.run(() -> {
-            node = starter.start(host, own, disk);
+            node = starter.start(host, own, disk, spares);
             node.whenDisplaced(_ -> own.newLoop().execute(this::exitAsDisplaced));
         });
     }

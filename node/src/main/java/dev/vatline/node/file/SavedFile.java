@@ -12,20 +12,24 @@ public final class SavedFile {
     private static final long RETRY_NANOS = 3_000_000_000L;
 
     private final Loop loop;
-    private final Storage storage;
+    private final SparedFiles files;
     private final String name;
     private byte @Nullable [] unsaved;
     private boolean isSaving;
 
     public SavedFile(Loop loop, Storage storage, String name) {
+        this(loop, new SparedFiles(storage, Spares.NONE, false), name);
+    }
+
+    public SavedFile(Loop loop, SparedFiles files, String name) {
         this.loop = loop;
-        this.storage = storage;
+        this.files = files;
         this.name = name;
     }
 
     /** Null if it is absent or damaged. Blocks. */
     public byte @Nullable [] load() {
-        return storage.load(name);
+        return files.load(name);
     }
 
     /** Any thread may call this. */
@@ -43,7 +47,7 @@ public final class SavedFile {
         }
         isSaving = true;
         unsaved = null;
-        loop.offload(() -> storage.save(name, contents), failure -> {
+        loop.offload(() -> files.save(name, contents), failure -> {
             isSaving = false;
             if (failure == null) {
                 write();

@@ -1,7 +1,8 @@
 package dev.vatline.node.map;
 
-import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
+import dev.vatline.node.file.SparedFiles;
+import dev.vatline.node.file.Spares;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
 import java.util.BitSet;
@@ -21,7 +22,10 @@ public final class KernelPasts {
     /** How long the first leaders of a process wait for the keepers, before they serve without their word. */
     private static final long PATIENCE_MILLIS = 1_500;
 
+    private static final String FILE = "begun";
+
     private final SavedFile file;
+    private final boolean isFolderLost;
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
@@ -30,10 +34,22 @@ public final class KernelPasts {
     private volatile boolean isHeard;
 
     /** Blocks. */
-    public KernelPasts(Loop loop, Storage storage) {
-        file = new SavedFile(loop, storage, "begun");
-        byte[] saved = file.load();
+    public KernelPasts(Loop loop, SparedFiles files) {
+        file = new SavedFile(loop, files, FILE);
+        byte[] own = file.load();
+        byte[] saved = own == null ? files.spare(FILE) : own;
+        isFolderLost = own == null && saved != null;
         begun = saved == null ? new BitSet() : BitSet.valueOf(saved);
+    }
+
+    /** Whether these spares show that a cluster has begun. Blocks. */
+    public static boolean hasSpare(Spares spares) {
+        return spares.load(FILE) != null;
+    }
+
+    /** Whether only this node's spares showed that its cluster had begun. */
+    public boolean isFolderLost() {
+        return isFolderLost;
     }
 
     public boolean hasBegun(int kernel) {

@@ -1,10 +1,10 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.MalformedException;
-import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -68,7 +68,7 @@ public final class MapSync implements MapLeader.Outlet {
     private final Witnesses witnesses = new Witnesses();
     private final Loop loop;
     private final Self self;
-    private final Storage storage;
+    private final SparedFiles files;
     private final Channels channels;
     private final Routes routes;
     private final long checkInMillis;
@@ -91,20 +91,20 @@ public final class MapSync implements MapLeader.Outlet {
     public MapSync(
             Loop loop,
             Self self,
-            Storage storage,
+            SparedFiles files,
             KernelPasts pasts,
             PeerRouter peers,
             long checkInMillis,
             Listener listener) {
         this.loop = loop;
         this.self = self;
-        this.storage = storage;
+        this.files = files;
         this.pasts = pasts;
         this.checkInMillis = checkInMillis;
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
-        hasFile = storage.load(CHARTER_FILE) != null;
+        hasFile = files.storage().load(CHARTER_FILE) != null;
         self.setKnowsTokens(hasFile);
     }
 
@@ -113,9 +113,10 @@ public final class MapSync implements MapLeader.Outlet {
         return witnesses.allowFounding(charter, group);
     }
 
-    /** The saved charter, or the first one if none is saved or its file is damaged. */
-    public static Charter load(Storage storage, Charter founding) {
-        byte[] saved = storage.load(CHARTER_FILE);
+    /** The saved charter, or its spare if none is saved or its file is damaged, or else the first one. */
+    public static Charter load(SparedFiles files, Charter founding) {
+        byte[] own = files.load(CHARTER_FILE);
+        byte[] saved = own == null ? files.spare(CHARTER_FILE) : own;
         return saved == null ? founding : Charter.decode(saved);
     }
 
@@ -355,7 +356,7 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         isSaving = true;
-        loop.offload(() -> storage.save(CHARTER_FILE, charter.encode()), failure -> {
+        loop.offload(() -> files.save(CHARTER_FILE, charter.encode()), failure -> {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {
@@ -378,7 +379,7 @@ public final class MapSync implements MapLeader.Outlet {
         }
         sweptVersion = latestVersion;
         List<Integer> groups = new ArrayList<>();
-        loop.offload(() -> groups.addAll(storage.groups()), failure -> {
+        loop.offload(() -> groups.addAll(files.storage().groups()), failure -> {
             warnIfFailed("list the replicas", failure);
             groups.forEach(listener::discard);
         });

@@ -153,8 +153,14 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     /** A replica with no term has not passed the gate, and must not pass it empty if its kernel has begun before. */
     private void forbidSecondFounding() {
-        replica.setMayFound(
-                isMapRecent && (replica.term() > 0 || !leaders.pasts().hasBegun(group)));
+        replica.setMayFound(isMapRecent && (replica.term() > 0 || !hasBegun()));
+    }
+
+    /** The map can be made again, but the folders of several keepers could then come back one at a time, to another history. */
+    private boolean hasBegun() {
+        return group == Charter.KEEPERS
+                ? leaders.pasts().isFolderLost() && node.charter().keepers().replicas().size() > 1
+                : leaders.pasts().hasBegun(group);
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -304,7 +310,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         boolean isEmptied = status.role() == ReplicaStatus.Role.WAITING
                 && status.term() == 0
                 && status.awaited().isEmpty()
-                && leaders.pasts().hasBegun(group);
+                && hasBegun();
+        if (isEmptied && group == Charter.KEEPERS) {
+            return "the cluster had begun, and the folders of the map's replicas are empty. Put the real ones back, or mount their"
+                    + " volumes, and restart their nodes. If they are gone, an override makes the map again from the nodes' copies.";
+        }
         return isEmptied ? "the kernel had begun, and has lost history: " + status.problem() : status.problem();
     }
 

@@ -8,6 +8,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -89,13 +90,49 @@ class ForgottenPastTest {
         assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
     }
 
-    @Test
-    @ExpectedToFail("nothing outside their folders tells nodes that their cluster has begun")
-    void aClusterThatLosesEveryDiskIsNotFoundedAgain() {
-        start(3);
-        wipe(world.nodes());
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void aClusterThatLosesEveryDataFolderIsNotFoundedAgain(int replicas) {
+        start(replicas);
+        Map<SimulatedNode, Image> real = saveDisks(world.nodes());
+        for (int starts = 0; starts < 2; starts++) {
+            loseEveryDataFolder();
+            assertNeverServes(KERNEL);
+        }
+        assertThat(world.nodes()).allMatch(node -> node.drivers().isEmpty());
+        assertThat(problems()).anyMatch(problem -> problem.contains("had begun"));
 
+        real.forEach((node, disk) -> putBack(Map.of(node, disk)));
+        assertThat(count(2)).isEqualTo(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void norIsOneOfASingleNode() {
+        world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+        world.settle();
+        loseEveryDataFolder();
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    void itsMapWaitsTooUntilAnOverrideMakesItAgainFromTheSpares() {
+        start(3);
+        world.startNode("west-3", "west");
+        new Operator(world, "east").amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
+        world.run(A_WHILE);
+        loseEveryDataFolder();
+        world.run(A_WHILE);
+        assertThat(problems()).anyMatch(problem -> problem.contains("the map's replicas are empty"));
+
+        Operator operator = new Operator(world, "east");
+        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
         assertNeverServes(KERNEL);
+        assertThat(problems()).noneMatch(problem -> problem.contains("the map's replicas are empty"));
+        world.startNode("west-4", "west");
+        operator.amend(new Amendment.Add("west-4", "west", Host.addressOf("west-4")));
+        assertThat(operator.status().map().named("west-3")).isNotNull();
     }
 
     @Test
@@ -239,6 +276,11 @@ class ForgottenPastTest {
         disks.forEach(SimulatedNode::restoreDisk);
         world.heal();
         world.run(A_WHILE);
+    }
+
+    private void loseEveryDataFolder() {
+        world.nodes().forEach(SimulatedNode::loseDataFolder);
+        world.nodes().forEach(SimulatedNode::restart);
     }
 
     private static void wipe(List<SimulatedNode> nodes) {

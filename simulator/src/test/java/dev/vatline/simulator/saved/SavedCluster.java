@@ -20,6 +20,7 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.file.Spares;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
@@ -178,6 +179,7 @@ final class SavedCluster implements AutoCloseable {
                         process.newLoop(),
                         host,
                         folder.storage(),
+                        Spares.NONE,
                         LogTuning.TINY,
                         random.nextLong(),
                         () -> Usage.NONE,
