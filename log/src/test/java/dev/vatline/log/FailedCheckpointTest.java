@@ -52,8 +52,8 @@ final class FailedCheckpointTest {
         copyLog(earlier, own);
 
         try (RealReplica replica = RealReplica.alone(data, SMALL)) {
-            ReplicaStatus status = replica.await(each ->
-                    each.role() == Role.LEADER || each.role() == Role.WAITING || each.role() == Role.FAILED);
+            ReplicaStatus status = replica.await(
+                    each -> each.role() == Role.LEADER || each.role() == Role.WAITING || each.role() == Role.FAILED);
             assertThat(status.role()).as(status.problem()).isEqualTo(Role.LEADER);
             assertThat(replica.<byte[]>read(rows -> rows.get(new byte[] {1}))).isEqualTo(value);
             assertThat(replica.<byte[]>read(rows -> rows.get(new byte[] {2}))).isEqualTo(value);

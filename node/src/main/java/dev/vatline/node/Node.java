@@ -80,7 +80,13 @@ public final class Node implements Acceptor {
     private final ClusterTime time;
     private final ClockComparison clocks;
 
-    private Node(Self self, Tuning tuning, NodeEnvironment machine, SparedFiles files, KernelOpener opener, Consumer<Throwable> bugs) {
+    private Node(
+            Self self,
+            Tuning tuning,
+            NodeEnvironment machine,
+            SparedFiles files,
+            KernelOpener opener,
+            Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
         firstLoop = machine.loops().getFirst();

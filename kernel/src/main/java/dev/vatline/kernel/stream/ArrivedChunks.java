@@ -71,7 +71,8 @@ final class ArrivedChunks {
     }
 
     void removeAfter(int peer, long sequence) {
-        SortedMap<Long, ArrivedParts> ofPeer = bundles.subMap(Position.of(peer, sequence), false, Position.last(peer), false);
+        SortedMap<Long, ArrivedParts> ofPeer =
+                bundles.subMap(Position.of(peer, sequence), false, Position.last(peer), false);
         ofPeer.values().forEach(ArrivedParts::clear);
         ofPeer.clear();
     }

@@ -262,8 +262,7 @@ final class Link {
 
     /** Light flows may borrow from later grants when heavy ones have used the window, or they would wait for a round trip. */
     private boolean maySendShared() {
-        return outbox.unsent.hasShared()
-                && (hasRoom() || (!isOverdrawn && !isSilent && outbox.unsent.isSharedLight()));
+        return outbox.unsent.hasShared() && (hasRoom() || (!isOverdrawn && !isSilent && outbox.unsent.isSharedLight()));
     }
 
     private boolean hasRoom() {

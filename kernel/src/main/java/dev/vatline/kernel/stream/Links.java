@@ -304,8 +304,11 @@ public final class Links {
             return;
         }
         Packet packet = Packet.decode(bytes);
-        List<Fork> forks = packet.forks().isEmpty() ? List.of() : Fork.ahead(packet.forks(), link(peer).outbox.passedStamp());
-        boolean isForked = !forks.isEmpty() && gate.highest(peer) > forks.getFirst().after();
+        List<Fork> forks = packet.forks().isEmpty()
+                ? List.of()
+                : Fork.ahead(packet.forks(), link(peer).outbox.passedStamp());
+        boolean isForked =
+                !forks.isEmpty() && gate.highest(peer) > forks.getFirst().after();
         if (!forks.isEmpty() && !isForked) {
             // They could only be parts of bundles that the peer has lost.
             arrivedChunks.removeAfter(peer, forks.getFirst().after());

@@ -21,7 +21,14 @@ final class Outbox {
      * @param forks those that the peer has not confirmed
      * @param passedStamp the last of the peer's forks that this kernel has passed
      */
-    record Marks(long sent, long acknowledged, long passed, long backlogBytes, long doubts, List<Fork> forks, long passedStamp) {
+    record Marks(
+            long sent,
+            long acknowledged,
+            long passed,
+            long backlogBytes,
+            long doubts,
+            List<Fork> forks,
+            long passedStamp) {
         static final Marks START = new Marks(0, 0, 0, 0, 0, List.of(), Fork.NONE);
 
         void write(Encoder out) {
@@ -38,7 +45,8 @@ final class Outbox {
             long backlogBytes = in.number();
             return in.remaining() == 0
                     ? new Marks(sent, acknowledged, passed, backlogBytes, 0, List.of(), Fork.NONE)
-                    : new Marks(sent, acknowledged, passed, backlogBytes, in.number(), in.list(Fork::read), in.number());
+                    : new Marks(
+                            sent, acknowledged, passed, backlogBytes, in.number(), in.list(Fork::read), in.number());
         }
     }
 

@@ -159,7 +159,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** The map can be made again, but the folders of several keepers could then come back one at a time, to another history. */
     private boolean hasBegun() {
         return group == Charter.KEEPERS
-                ? leaders.pasts().isFolderLost() && node.charter().keepers().replicas().size() > 1
+                ? leaders.pasts().isFolderLost()
+                        && node.charter().keepers().replicas().size() > 1
                 : leaders.pasts().hasBegun(group);
     }
 

@@ -51,9 +51,7 @@ class IncarnationsTest {
     void andItIsToldSo() {
         assertTheFirstStaysOutAfter(1_000);
 
-        assertThat(incarnations.introductionTo(0).displaced())
-                .hasSize(32)
-                .contains(new Incarnation.Displaced(0, 1));
+        assertThat(incarnations.introductionTo(0).displaced()).hasSize(32).contains(new Incarnation.Displaced(0, 1));
     }
 
     /** The clock was set back between the two, so the dead one has the higher number. */
