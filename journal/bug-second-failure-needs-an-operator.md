@@ -2,7 +2,7 @@
 
 **Open.** `SecondFailureTest` has each case, expected to fail, and shows that an override mends it without loss.
 
-**How it shows.** One node is silent for three seconds, and loses its vote. Another is lost before it has the vote back. The two that are up have every commit, and wait. The first release went on.
+**How it shows.** One node is down or cut off for three seconds, or [paused for 15](bug-pause-cost-a-vote.md), and loses its vote. Another is lost before it has the vote back. The two that are up have every commit, and wait. The first release went on.
 
 **Why it stays.** No rule mends this and also lets a node restart beside a dead one, while any disk may be old. Let A and B be the voters, and C the one that lost its vote. Suppose that A may go on with C when B is silent. Compare:
 
@@ -13,7 +13,13 @@ A's disk, B's disk and B's memory are the same in both, and C says nothing. Goin
 The keepers could be a witness, but in a cluster of three nodes they are these same machines, in the same state.
 
 So the argument holds only where the keepers fail with the kernel's nodes. Elsewhere a rule does exist: A goes on with C only once the keepers have committed that, and a replica that restarts without C asks them.
-What they remember today will not do, since it is up to three seconds old and names no members. That rule was not built.
+What they remember today will not do, since it is up to three seconds old and names no members. That rule was not built: it cannot help three nodes or the map, and it would make every restart beside a dead node wait for the keepers.
+
+| Other evidence | Why it does not help |
+|---|---|
+| A and C have never restarted, and so have forgotten nothing | That is true in the second history when they go on. A forgets afterwards. |
+| A promises not to go on with C until B has been silent for some time, and B lets A restart within that time | A slow restart or a blackout beside a dead node would need an operator. And B's clock stops while its machine is suspended, so safety would rest on it. |
+| Only the leader may go on with C | Its own restart beside a dead node would need an operator, which is the commoner outage. |
 
 **Which outage is kept.** Each takes one lasting failure and one passing one:
 

@@ -26,7 +26,7 @@ frame with an intact frame header anywhere after it is damage, and not a torn wr
 | Members | The entry's index, voters, learners. A voter listed again among the learners shares its vote with the last voter. |
 
 A receipt (the file `synced`) is a segment's generation and number and where its synced frames end (8 bytes each, big-endian), then their checksum. A log
-needs none, and a damaged one is ignored.
+needs none, and a damaged one is ignored. The empty file `no-term` is there only until the log has its first term.
 
 ## Checkpoint, format 3
 

@@ -108,14 +108,14 @@ An override waives the rule, for a founder that is gone for good, and these proo
 The median rose because the election now waits for the slowest founder. Five replicas, which only tests use, take about half a
 second longer, since withheld ballots must be asked for again.
 
-**One case is left.** A founder joins, and its log is damaged before either of the others has joined. That looks just like an old
+**One case was left.** A founder joins, and its log is damaged before either of the others has joined. That looks just like an old
 group with two wiped disks and a damaged one, so the gate stays shut. With damage allowed during the founding, 2 of 6,000 of
 the log's random runs met it. The file's small size could tell the two apart, but that was too frail a reason to discard a log.
 The world's fault schedule does not avoid the case, and seed 60006924 met it in a kernel that was added with a new node.
 
 That founder could only join because the others were at their gates, and there they had heard it say that it had no term. Its later, damaged answer replaced that one.
-Now the earlier answer stands, since the first election needs the asker too. That is as safe as losing the later packet. So the case is left only if both of the others
-missed that answer, or have restarted since.
+Now the earlier answer stands, since the first election needs the asker too. That is as safe as losing the later packet. If both of the others
+missed that answer, or have restarted since, [a file beside the log](bug-damaged-founder-looked-old.md) shows the same.
 
 ## A lone founder
 
@@ -187,8 +187,7 @@ always remain. A restart before then waits for that peer, and so does a new grou
 of three replicas have empty or damaged disks and the third is not leading, because the third may lack commits.
 
 A founder that has not joined yet has an empty disk too. So a group's first election needs every founder, and while no disk has a
-term, the gate opens however many are empty. For the map and a cluster's first kernels, one case still needs an override, and loses
-nothing by it: a founder's new log is damaged before either of the other two has joined, and neither remembers its answer from before.
+term, the gate opens however many are empty.
 
 A newcomer joins as a learner, and votes once it has caught up. A member that is silent is removed before its
 replacement is promoted, and one that answers is removed after. A leader that must leave hands over first. Any leader

@@ -15,6 +15,7 @@ import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Message.Election;
+import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Release;
@@ -155,6 +156,7 @@ final class Member {
             case SnapshotPart part when part.term() == raft.term() -> snapshots.receive(member, part);
             case Release release -> releases.receive(member, release);
             case Election election -> raft.receive(member, election);
+            case Loan loan -> raft.borrow(loan);
             case Ask ask -> reply(member, ask);
             case Answer answer -> {
                 floor.receive(member, answer);

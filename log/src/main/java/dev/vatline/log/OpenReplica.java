@@ -19,6 +19,7 @@ import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +78,7 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> member.receive(sender, message));
         } else if (phase instanceof Waiting waiting) {
-            waiting.gate().receive(sender, message);
+            waiting.receive(sender, message);
             if (waiting.gate().isSuperseded()) {
                 startOver();
             } else if (message instanceof Answer && waiting.gate().isOpen()) {
@@ -277,13 +278,24 @@ final class OpenReplica implements Replica {
             beforeDamage = memory;
         }
         memory = null;
+        enterGate(recovery);
+    }
+
+    private void enterGate(Recovery recovery) {
         Answer own = recovery.answer(
                 context.random().nextLong(),
                 beforeDamage == null ? 0 : beforeDamage.pledge.term(),
                 context.wishes().mapVersion());
         LogPosition held = beforeDamage == null ? null : beforeDamage.synced;
-        phase = new Waiting(recovery, new RejoinCheck(context.self(), own, held, context.peers()));
+        RejoinCheck gate = new RejoinCheck(context.self(), own, held, context.peers());
+        phase = new Waiting(recovery, gate, new Lender(context, scope, recovery), new ArrayList<>());
         tick();
+    }
+
+    private void borrow(Waiting waiting) {
+        phase = new Busy(Role.WAITING, waiting.status().problem());
+        long salt = context.random().nextLong();
+        scope.offload(() -> waiting.recovery().borrow(waiting.loans(), salt), () -> enterGate(waiting.recovery()));
     }
 
     /** Reads that failed may work again, or an operator may have put the files right. */
@@ -300,7 +312,8 @@ final class OpenReplica implements Replica {
 
     private void pass(Waiting waiting, Pledge pledge) {
         solitude.passed(waiting.gate());
-        join(waiting.recovery(), pledge);
+        phase = new Busy(Role.OPENING, "");
+        waiting.lender().finish(() -> join(waiting.recovery(), pledge));
     }
 
     private void join(Recovery recovery, Pledge pledge) {
@@ -391,6 +404,10 @@ final class OpenReplica implements Replica {
             waiting.gate().ask(context.wishes());
             if (waiting.gate().isOpen()) {
                 pass(waiting);
+            } else if (!waiting.loans().isEmpty()) {
+                borrow(waiting);
+            } else {
+                waiting.lender().tick();
             }
         }
         scheduleTick();

@@ -5,6 +5,7 @@ import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Checkpoints;
@@ -14,8 +15,10 @@ import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.SavedRows;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,7 @@ final class Recovery {
     private final Storage storage;
     private final LogTuning tuning;
     private final Disk folder;
+    private final int group;
 
     private long generation;
     private @Nullable SavedRows saved;
@@ -61,6 +65,7 @@ final class Recovery {
         this.tuning = tuning;
         this.checkpointDamage = checkpointDamage;
         this.folder = storage.folder(identity.group());
+        this.group = identity.group();
         this.mark = Mark.origin(identity.founders());
         // A process that was killed may have left names that are not durable yet.
         storage.disk().sync();
@@ -148,10 +153,58 @@ final class Recovery {
                 true,
                 false,
                 isDamaged || files.pledge().isImpaired(),
-                isDamaged,
+                isDamaged && !files.hasNoTerm(),
                 log.members(),
                 log.membersAt(files.commitIndex()).voters(),
                 mapVersion);
+    }
+
+    /** Whether its log may have entries that damage keeps it from using, and is not known to differ from its group's. */
+    boolean mayLend() {
+        return !damage().isEmpty() && !keepsDamage;
+    }
+
+    /**
+     * Has a reader look at the log from where it meets another replica's: at that one's end, or else at its last commit. Failing
+     * both it starts at its own first entry, which the other may have. There is nothing if it cannot be read. Blocks.
+     */
+    <T> List<T> peekAfter(Answer other, Function<Log, List<T>> reader) {
+        try {
+            List<T> seen = peekAfter(other.last(), false, reader);
+            if (seen.isEmpty()) {
+                seen = peekAfter(other.committed(), true, reader);
+            }
+            if (!seen.isEmpty()) {
+                return seen;
+            }
+            return LogFiles.firstEntry(folder, group)
+                    .filter(first -> first.index() > other.committed().index()
+                            && first.index() <= other.last().index())
+                    .map(first -> peekAfter(first, false, reader))
+                    .orElse(List.of());
+        } catch (UncheckedIOException e) {
+            return List.of();
+        }
+    }
+
+    private <T> List<T> peekAfter(LogPosition position, boolean isCommitted, Function<Log, List<T>> reader) {
+        return new LogFiles(scope, folder, group, position, mark.members()).peek(isCommitted, reader);
+    }
+
+    /** Whether a loan has anything for this log. */
+    boolean mayBorrow(Loan loan) {
+        return damage().isEmpty()
+                && !files.isDetached()
+                && !loan.newTo(files.log(), files.commitIndex()).isEmpty();
+    }
+
+    /** Saves what some loans have for this log. Blocks. */
+    void borrow(List<Loan> loans, long salt) {
+        for (Loan loan : loans) {
+            if (mayBorrow(loan)) {
+                files.append(loan.newTo(files.log(), files.commitIndex()), salt);
+            }
+        }
     }
 
     /** Has {@link #adopt} set damaged files aside, because no other replica is known to have what they hold. */

@@ -37,6 +37,11 @@ public interface Replica {
         default void sendUrgent(int member, byte[] packet) {
             send(member, packet);
         }
+
+        /** Whether a member's process does not answer, though its machine still takes packets for it. It is only a hint. */
+        default boolean isPaused(int member) {
+            return false;
+        }
     }
 
     /** Is called on the loop, and never from within a call to {@link Leadership} or its rows. */
@@ -56,11 +61,19 @@ public interface Replica {
     /** Returns at once, and reads the disk away from the loop. */
     static Replica open(
             Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
-        Peers peers = (member, message) -> {
-            if (message instanceof Message.Election) {
-                transport.sendUrgent(member, Packets.encode(message));
-            } else {
-                transport.send(member, Packets.encode(message));
+        Peers peers = new Peers() {
+            @Override
+            public void send(int member, Message message) {
+                if (message instanceof Message.Election) {
+                    transport.sendUrgent(member, Packets.encode(message));
+                } else {
+                    transport.send(member, Packets.encode(message));
+                }
+            }
+
+            @Override
+            public boolean isPaused(int member) {
+                return transport.isPaused(member);
             }
         };
         RandomGenerator random = new SplittableRandom(identity.seed());

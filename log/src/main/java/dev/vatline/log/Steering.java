@@ -6,6 +6,7 @@ import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Peers;
 import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +24,10 @@ final class Steering {
     /** A member that has been silent for this long is absent. */
     private static final int ABSENCE_TICKS = 30;
 
-    /** Before then, the others are given something to sync. */
+    /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss needs an operator. */
+    private static final int PAUSE_TICKS = 150;
+
+    /** Before a voter is absent, the others are given something to sync. */
     private static final int PROBE_TICKS = 20;
 
     /** A member that has fallen behind is as good as absent, once one write has taken this long. */
@@ -46,6 +50,7 @@ final class Steering {
     private final LeaderState leader;
     private final LogWriter writer;
     private final Leading leading;
+    private final Peers peers;
     private @Nullable FollowerProgress successor;
     private boolean hasAskedSuccessor;
     private long handOverNanos;
@@ -58,6 +63,7 @@ final class Steering {
         this.leader = leader;
         this.writer = source.writer();
         this.leading = leading;
+        this.peers = source.peers();
         this.handOverNanos = scope.nowNanos() - RETRY_NANOS;
     }
 
@@ -129,19 +135,36 @@ final class Steering {
             return Optional.empty();
         }
         return followers(members.voters().size() > 2 ? members.all() : members.learners())
-                .filter(follower -> follower.silentTicks() >= ABSENCE_TICKS || hasHungDisk(follower))
+                .filter(follower -> isAbsent(follower, members) || hasHungDisk(follower))
                 .filter(follower -> isMajorityWithout(follower, members, Steering::isKeepingUp))
                 .filter(follower -> keepsTwoRegions(follower, members))
                 .findFirst();
+    }
+
+    private boolean isAbsent(FollowerProgress follower, Members members) {
+        long ticks = follower.silentTicks();
+        return ticks >= PAUSE_TICKS
+                || (ticks >= ABSENCE_TICKS
+                        && !(members.voters().contains(follower.member()) && peers.isPaused(follower.member())));
     }
 
     /** In an idle group, a follower whose disk has hung looks as if it kept up. */
     private void probeBeforeAbsence(Members members) {
         if (writer.commitIndex() == writer.log().lastIndex()
                 && members.voters().size() > 2
-                && followers(members.voters()).anyMatch(voter -> voter.silentTicks() == PROBE_TICKS)) {
+                && followers(members.voters()).anyMatch(this::isNearlyAbsent)) {
             leading.proposeNothing();
         }
+    }
+
+    /** A paused voter can become absent at any tick, so this comes round once a second. */
+    private boolean isNearlyAbsent(FollowerProgress voter) {
+        long ticks = voter.silentTicks();
+        return ticks == PROBE_TICKS
+                || (ticks > PROBE_TICKS
+                        && ticks < PAUSE_TICKS
+                        && ticks % (ABSENCE_TICKS - PROBE_TICKS) == 0
+                        && peers.isPaused(voter.member()));
     }
 
     private static boolean hasHungDisk(FollowerProgress follower) {

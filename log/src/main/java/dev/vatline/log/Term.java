@@ -112,8 +112,10 @@ final class Term {
                 .orElse(writer.commitIndex());
     }
 
+    /** A voter that is losing its vote is no follower for a moment, but it will want the log when it returns. */
     boolean areAllSteady() {
-        return leader.followers().stream().allMatch(follower -> follower.steadyTicks() > 0);
+        return leader.followers().stream().allMatch(follower -> follower.steadyTicks() > 0)
+                && desired.members().stream().allMatch(member -> member == self || leader.follower(member) != null);
     }
 
     /** One that has no vote yet has not caught up, since the group cannot do without another member until it has. */

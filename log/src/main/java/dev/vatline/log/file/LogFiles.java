@@ -13,6 +13,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ public final class LogFiles {
     private final int group;
     private final Log log;
     private final List<Segment> kept = new ArrayList<>();
+    private final List<Segment> opened = new ArrayList<>();
     private Pledge pledge = Pledge.BLANK;
     private long commitIndex;
     private long highestIndex;
@@ -33,6 +36,7 @@ public final class LogFiles {
     private Disk.@Nullable File receiptFile;
     private Segment.Ending ending = Segment.Ending.NOTHING;
     private boolean followsBase;
+    private boolean hasNoTerm;
     private String damage = "";
 
     /** Files of which none has been read. {@link #adopt} would replace them all. */
@@ -42,6 +46,7 @@ public final class LogFiles {
         this.group = group;
         this.log = new Log(base, members);
         this.receipt = Receipt.read(folder);
+        this.hasNoTerm = NoTermMark.isIn(folder);
     }
 
     /** Writes an empty log that follows the checkpoint of the same generation. */
@@ -78,22 +83,83 @@ public final class LogFiles {
 
     /** Reads the segments that follow the base, up to any damage. Changes nothing but a torn tail. */
     public void read(long generation) {
+        if (!scan(generation, log.base().index())) {
+            damage = "no readable part of the log follows the checkpoint";
+        }
+        if (!damage.isEmpty()) {
+            return;
+        }
+        if (ending == Segment.Ending.BROKEN_FRAME) {
+            LOGGER.warn(
+                    "Dropping a broken write after entry {} at the end of the log in {}. Nothing shows that it was ever"
+                            + " synced, so it is taken for one that a crash interrupted",
+                    log.lastIndex(),
+                    folder);
+        }
+        kept.getLast().settle();
+    }
+
+    /**
+     * Lets a reader see what follows the base, if the files show that they follow it. The base need not be a checkpoint's.
+     * Changes nothing, and closes the files again.
+     */
+    public <T> List<T> peek(boolean isBaseCommitted, Function<Log, List<T>> reader) {
+        try {
+            long index = log.base().index();
+            boolean isShown = scan(generation(folder), Math.max(index - 1, 0))
+                    || (scan(generation(folder), index) && startsAfterBase(isBaseCommitted));
+            return isShown && !isDetached() ? reader.apply(log) : List.of();
+        } finally {
+            opened.forEach(scope::release);
+        }
+    }
+
+    /** The first entry of the oldest segment, if that can be read. */
+    public static Optional<LogPosition> firstEntry(Disk folder, int group) {
+        long generation = generation(folder);
+        List<LogPosition> found = new ArrayList<>();
+        names(folder).stream()
+                .filter(name -> name.generation() == generation)
+                .findFirst()
+                .ifPresent(name -> {
+                    try (Segment oldest = Segment.open(folder, name, group)) {
+                        if (oldest != null) {
+                            oldest.replay(write -> write.entries().forEach(entry -> found.add(entry.position())));
+                        }
+                    }
+                });
+        return found.stream().findFirst();
+    }
+
+    /**
+     * Whether files that start just after the base's index follow the base itself. What was trimmed from them had committed, and
+     * an index commits only once unless there is an override.
+     */
+    private boolean startsAfterBase(boolean isBaseCommitted) {
+        LogPosition base = log.base();
+        return log.holds(new LogPosition(base.index() + 1, base.term()))
+                || (isBaseCommitted
+                        && !Pledge.isOverrideBetween(base.term(), log.last().term()));
+    }
+
+    /** Reads from the newest segment that has only entries up to an index before it. Returns whether there is one. */
+    private boolean scan(long generation, long afterIndex) {
         List<Name> names = names(folder).stream()
                 .filter(name -> name.generation() == generation)
                 .toList();
         ArrayDeque<Name> later = new ArrayDeque<>();
         for (Name name : names.reversed()) {
             Segment segment = open(name);
-            if (segment != null && segment.header().highestIndex() <= log.base().index()) {
+            if (segment != null && segment.header().highestIndex() <= afterIndex) {
                 readFrom(segment, later);
-                return;
+                return true;
             }
             later.addFirst(name);
             if (segment != null) {
                 scope.release(segment);
             }
         }
-        damage = "no readable part of the log follows the checkpoint";
+        return false;
     }
 
     public Log log() {
@@ -119,6 +185,26 @@ public final class LogFiles {
         return kept.isEmpty();
     }
 
+    /** Whether the log is known never to have had a term, however it is damaged. */
+    public boolean hasNoTerm() {
+        return hasNoTerm;
+    }
+
+    /** Adds entries to a log that has no damage, before it is adopted. */
+    public void append(List<LogEntry> entries, long salt) {
+        markTerm(true);
+        Segment last = kept.getLast();
+        if (last.isOldFormat()) {
+            Segment.Header header = new Segment.Header(group, salt, last.bytes(), highestIndex, pledge);
+            last = scope.own(Segment.create(folder, last.name().next(), header));
+            kept.add(last);
+        }
+        Segment.Write write = new Segment.Write(pledge, commitIndex(), entries);
+        last.append(write, new Encoder());
+        replay(write);
+        entries.forEach(LogEntry::evict);
+    }
+
     /** Keeps whatever {@link #adopt} would delete or cut short, under names that start with a prefix. */
     public void setAside(String prefix) {
         if (!kept.isEmpty()) {
@@ -130,6 +216,10 @@ public final class LogFiles {
 
     /** Makes what was read the whole log, deletes all other segments, and records the pledge. */
     public void adopt(long generation, Pledge newPledge, long salt) {
+        boolean hasTerm = newPledge.term() > 0 || log.last().term() > 0;
+        if (hasTerm) {
+            markTerm(true);
+        }
         if (kept.isEmpty()) {
             long number = names(folder).stream().mapToLong(Name::number).max().orElse(0) + 1;
             highestIndex = log.base().index();
@@ -151,6 +241,7 @@ public final class LogFiles {
             folder.replace(Receipt.FILE, current.encode());
         }
         receiptFile = scope.own(folder.open(Receipt.FILE));
+        markTerm(hasTerm);
     }
 
     /** Only once the files have been adopted. */
@@ -168,6 +259,15 @@ public final class LogFiles {
 
     long highestIndex() {
         return highestIndex;
+    }
+
+    private void markTerm(boolean hasTerm) {
+        if (hasTerm && hasNoTerm) {
+            NoTermMark.remove(folder);
+        } else if (!hasTerm && !hasNoTerm) {
+            NoTermMark.put(folder);
+        }
+        hasNoTerm = !hasTerm;
     }
 
     /** Newest first, so that deleting some of them never leaves a gap. */
@@ -201,15 +301,6 @@ public final class LogFiles {
             damage = damage.isEmpty() ? "the log ends before the checkpoint" : damage;
             log.truncateAfter(log.base().index());
             kept.clear();
-        } else if (damage.isEmpty()) {
-            if (ending == Segment.Ending.BROKEN_FRAME) {
-                LOGGER.warn(
-                        "Dropping a broken write after entry {} at the end of the log in {}. Nothing shows that it was ever"
-                                + " synced, so it is taken for one that a crash interrupted",
-                        log.lastIndex(),
-                        folder);
-            }
-            kept.getLast().settle();
         }
     }
 
@@ -240,7 +331,10 @@ public final class LogFiles {
 
     private @Nullable Segment open(Name name) {
         Segment segment = Segment.open(folder, name, group);
-        return segment == null ? null : scope.own(segment);
+        if (segment != null) {
+            opened.add(scope.own(segment));
+        }
+        return segment;
     }
 
     private static String damageAfter(Segment segment) {

@@ -70,6 +70,7 @@ public final class LogWriter implements Persistence {
     private boolean isWriting;
 
     private boolean isSealed;
+    private boolean hasNoTerm;
 
     /** Takes over files that have been adopted. */
     public LogWriter(DiskScope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
@@ -82,6 +83,7 @@ public final class LogWriter implements Persistence {
         this.onSynced = onSynced;
         this.segments = new ArrayDeque<>(files.segments());
         this.pledge = files.pledge();
+        this.hasNoTerm = files.hasNoTerm();
         this.commitIndex = files.commitIndex();
         this.highestIndex = files.highestIndex();
         this.syncedIndex = log.lastIndex();
@@ -282,9 +284,14 @@ public final class LogWriter implements Persistence {
         boolean isBrief = bytes < BRIEF_WRITE_BYTES && log.members().all().size() == 1;
         // Other voters vouch for what this one synced. A lone one needs a receipt before it confirms anything.
         boolean needsReceipt = isSeal || log.members().voters().size() == 1;
+        boolean isFirstTerm = hasNoTerm && pledge.term() > 0;
+        hasNoTerm &= !isFirstTerm;
         scope.compute(
                 isBrief,
                 () -> {
+                    if (isFirstTerm) {
+                        NoTermMark.remove(folder);
+                    }
                     Segment segment = target.get();
                     segment.append(write, frame);
                     if (needsReceipt) {

@@ -16,6 +16,7 @@ final class FollowerState {
     private final Persistence disk;
     private final Log log;
     private final Peers peers;
+    private final EarlyAppends early = new EarlyAppends();
     private int epoch;
 
     /** This log is known to be the leader's up to here. It is negative until the first match. */
@@ -35,11 +36,22 @@ final class FollowerState {
 
     /** Returns the new commit index. */
     long receive(Append append, long commitIndex) {
+        long newCommitIndex = commitIndex;
+        for (Append next = append; next != null; next = early.takeAfter(matchedIndex)) {
+            newCommitIndex = take(next, newCommitIndex);
+        }
+        return newCommitIndex;
+    }
+
+    private long take(Append append, long commitIndex) {
         LogPosition previous = append.previous();
         requireSameHistory(previous, log.position(commitIndex));
         // A leader must show that it has this replica's last commit, so nothing before that counts as a first match.
         boolean matches = previous.index() <= matchedIndex || (previous.index() >= commitIndex && log.holds(previous));
         if (!matches) {
+            if (previous.index() > log.lastIndex()) {
+                early.keep(append);
+            }
             long suggestedIndex = log.lastIndex() < previous.index() ? log.lastIndex() : commitIndex;
             peers.send(leader, new Mismatch(term, append.epoch(), previous.index(), suggestedIndex));
             return commitIndex;

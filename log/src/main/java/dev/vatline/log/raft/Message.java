@@ -107,6 +107,27 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * Entries from a replica that cannot lead, since it is damaged. They are not acknowledged, and commit nothing.
+     *
+     * @param end where the lender's log ends
+     */
+    record Loan(LogPosition previous, LogPosition end, List<LogEntry> entries) implements Message {
+        /**
+         * What a log should take. Only one that is behind the lender's takes any: then the lender's has whatever it has that
+         * may commit, just as if the lender had won its vote.
+         */
+        public List<LogEntry> newTo(Log log, long commitIndex) {
+            if (!log.last().isBehind(end) || !log.holds(previous)) {
+                return List.of();
+            }
+            List<LogEntry> lacking = entries.stream()
+                    .dropWhile(entry -> log.holds(entry.position()))
+                    .toList();
+            return lacking.isEmpty() || lacking.getFirst().index() <= commitIndex ? List.of() : lacking;
+        }
+    }
+
     /** A numbered piece of a snapshot. A batch of rows ends with each {@code endsBatch}, and an empty one ends all. */
     record SnapshotPart(int term, int epoch, long number, boolean endsBatch, byte[] bytes) implements Message {}
 

@@ -9,6 +9,7 @@ import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Release;
@@ -46,6 +47,8 @@ public final class Packets {
             case TakeOver(int term, LogPosition last) -> last.encode(start(5).number(term));
             case Ask(long nonce) -> start(6).number(nonce);
             case Answer answer -> encode(answer);
+            case Loan(LogPosition previous, LogPosition end, List<LogEntry> entries) ->
+                encode(entries, end.encode(previous.encode(start(11))));
             case SnapshotPart(int term, int epoch, long number, boolean endsBatch, byte[] bytes) ->
                 start(8).number(term)
                         .number(epoch)
@@ -92,6 +95,7 @@ public final class Packets {
             case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
             case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
             case 10 -> new Release(LogPosition.decode(in), in.number(), in.list(Decoder::bytes));
+            case 11 -> decodeLoan(in);
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }
@@ -99,22 +103,36 @@ public final class Packets {
     private static Encoder encode(Append append) {
         Encoder out = start(0).number(append.term()).number(append.epoch());
         append.previous().encode(out).number(append.commitIndex()).number(append.neededAfter());
-        append.entries().forEach(entry -> entry.encode(out));
+        return encode(append.entries(), out);
+    }
+
+    private static Encoder encode(List<LogEntry> entries, Encoder out) {
+        entries.forEach(entry -> entry.encode(out));
         return out;
     }
 
     private static Append decodeAppend(Decoder in) {
         Append append =
                 new Append(in.count(), in.count(), LogPosition.decode(in), index(in), index(in), new ArrayList<>());
-        for (LogPosition last = append.previous(); in.remaining() > 0; ) {
+        decodeEntries(in, append.previous(), append.term(), append.entries());
+        return append;
+    }
+
+    private static Loan decodeLoan(Decoder in) {
+        Loan loan = new Loan(LogPosition.decode(in), LogPosition.decode(in), new ArrayList<>());
+        decodeEntries(in, loan.previous(), loan.end().term(), loan.entries());
+        return loan;
+    }
+
+    private static void decodeEntries(Decoder in, LogPosition previous, int lastTerm, List<LogEntry> entries) {
+        for (LogPosition last = previous; in.remaining() > 0; ) {
             LogEntry entry = LogEntry.decode(last.index() + 1, in);
-            if (entry.term() < last.term() || entry.term() > append.term()) {
+            if (entry.term() < last.term() || entry.term() > lastTerm) {
                 throw new MalformedException("the term of entry " + entry.index() + " is out of order");
             }
-            append.entries().add(entry);
+            entries.add(entry);
             last = entry.position();
         }
-        return append;
     }
 
     private static Encoder encode(Answer answer) {

@@ -3,4 +3,9 @@ package dev.vatline.log.raft;
 /** The way to a group's other replicas. */
 public interface Peers {
     void send(int member, Message message);
+
+    /** Whether a member's process does not answer, though its machine still takes packets for it. */
+    default boolean isPaused(int member) {
+        return false;
+    }
 }

@@ -5,6 +5,7 @@ import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Message.Election;
+import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Round;
@@ -197,6 +198,17 @@ public final class Raft {
         learnTerm(mismatch.term());
         if (leading != null && mismatch.term() == term()) {
             leading.receive(member, mismatch);
+        }
+    }
+
+    /** Takes entries from a replica that does not lead, unless one does. */
+    public void borrow(Loan loan) {
+        List<LogEntry> entries = loan.newTo(log, commitIndex);
+        if (leader == NOBODY && !entries.isEmpty()) {
+            learnTerm(loan.end().term());
+            following = null;
+            loseLeader();
+            entries.forEach(disk::append);
         }
     }
 

@@ -40,6 +40,12 @@ public final class LogTransport implements Replica.Transport {
         }
     }
 
+    @Override
+    public boolean isPaused(int member) {
+        PeerConnection line = channels.connection(member, Lane.REPLICATION);
+        return line != null && line.isPaused();
+    }
+
     public void tellResigned(int member, long term) {
         channels.send(member, Lane.REPLICATION, new PeerMessage.Resigned(group, term), false);
     }

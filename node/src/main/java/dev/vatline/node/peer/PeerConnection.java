@@ -68,6 +68,11 @@ final class PeerConnection implements Connection.Listener, Sender {
         return isOverdue;
     }
 
+    /** Whether the process has stopped answering, while its machine goes on acknowledging bytes. */
+    boolean isPaused() {
+        return isAnswered && isOverdue && !connection.mayBeUnreachable();
+    }
+
     /** Asks for a sign of life, unless it is waiting for one already. */
     void ping() {
         if (!isPinged) {

@@ -6,7 +6,6 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.platform.disk.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only founder that has joined finds its log damaged, and the others have restarted since they heard that it was new. */
 final class DamagedFounderTest {
@@ -14,7 +13,8 @@ final class DamagedFounderTest {
 
     @Test
     void theKeepersWordThatTheGroupIsNewOpensTheGate() {
-        damageTheFirstToJoin();
+        damageTheFirstToJoin(false);
+        assertWaits();
         group.machines.forEach(machine -> machine.replica.setMajorityMayFound(true));
 
         group.awaitHealth();
@@ -22,11 +22,24 @@ final class DamagedFounderTest {
     }
 
     @Test
-    @ExpectedToFail("for the map and a cluster's first kernels, it looks like an old group that has lost every disk")
     void withoutThatWordItNeedsNoOperatorEither() {
-        damageTheFirstToJoin();
+        damageTheFirstToJoin(true);
 
         group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aFounderThatHasHadATermIsNotTakenForNew() {
+        group.machines.forEach(Machine::start);
+        group.commit(1);
+        group.machines.forEach(Machine::losePower);
+        truncateLog(group.machine(0));
+        group.machine(1).destroy();
+        group.machine(2).destroy();
+        group.machines.forEach(Machine::start);
+
+        assertWaits();
     }
 
     /** Two nodes have heard nothing from the keepers since the group was new. One of them has seen it commit. */
@@ -63,14 +76,21 @@ final class DamagedFounderTest {
         }
     }
 
-    private void damageTheFirstToJoin() {
+    /** @param keepsMark if not, it also loses the file which shows that it never had a term */
+    private void damageTheFirstToJoin(boolean keepsMark) {
         group.blocked.addAll(List.of(List.of(1, 2), List.of(2, 1)));
         group.machines.forEach(Machine::start);
         group.run(1000);
         group.machines.forEach(Machine::losePower);
         truncateLog(group.machine(0));
+        if (!keepsMark) {
+            group.machine(0).disk.storage().disk().folder("replica-7").delete("no-term");
+        }
         group.blocked.clear();
         group.machines.forEach(Machine::start);
+    }
+
+    private void assertWaits() {
         group.run(3000);
         assertThat(group.machine(1).status().problem())
                 .contains("members [0, 1, 2] of [0, 1, 2] have empty or damaged");

@@ -255,6 +255,8 @@ final class GateTest {
             Machine victim = young.machine(0);
             victim.losePower();
             victim.disk.corrupt();
+            // With this file, it would pass the gate before the damage could be seen.
+            victim.disk.storage().disk().folder("replica-7").delete("no-term");
             victim.start();
             young.run(1000);
             noticed += victim.status().problem().contains("log") ? 1 : 0;

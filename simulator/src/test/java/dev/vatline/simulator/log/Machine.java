@@ -101,6 +101,14 @@ final class Machine implements Replica.Listener {
         disk.erase();
     }
 
+    /** Kills it, and deletes its checkpoint. */
+    void loseCheckpoint() {
+        kill();
+        Disk folder = disk.storage().disk().folder("replica-7");
+        folder.list().stream().filter(name -> name.startsWith("checkpoint-")).forEach(folder::delete);
+        folder.sync();
+    }
+
     void deliver(int from, byte[] packet) {
         if (isUp()) {
             Replica receiver = replica;

@@ -27,9 +27,6 @@ final class Storm {
     /** The one machine whose disk has been harmed, until it is known to be whole again. */
     private Machine harmed;
 
-    /** Until then a disk may be lost or old, but not damaged: damage beside two empty disks needs an operator. */
-    private boolean isFounded;
-
     /** The share of the moments of elections and moves that get a fault. It is zero while progress is demanded. */
     private double aim;
 
@@ -180,7 +177,7 @@ final class Storm {
 
     /** The leader's last packets are held up until after it has come back, perhaps with an old disk. */
     private void forgetBehindLatePackets(Machine leader) {
-        if (aim == 0 || !isFounded || harmed != null || !leader.isUp() || leader.process.isPaused()) {
+        if (aim == 0 || harmed != null || !leader.isUp() || leader.process.isPaused()) {
             return;
         }
         harmed = leader;
@@ -244,7 +241,7 @@ final class Storm {
         }
         harmed = machine;
         SimulatedDisk.Image image = images.get(machine.id);
-        switch (isFounded ? random.nextInt(4) : random.nextBoolean() ? 0 : 3) {
+        switch (random.nextInt(4)) {
             case 0 -> restartSoon(machine, machine::destroy);
             case 1 -> machine.disk.corrupt();
             case 2 ->
@@ -302,6 +299,5 @@ final class Storm {
             harmed.start();
         }
         harmed = null;
-        isFounded = true;
     }
 }

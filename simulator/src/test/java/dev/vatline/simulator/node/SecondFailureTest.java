@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class SecondFailureTest {
     enum Failures {
-        A_PAUSE_AND_THEN_A_LOSS,
+        AN_OUTAGE_AND_THEN_A_LOSS,
         A_LOSS_AND_THEN_A_RESTART,
         A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST
     }
@@ -46,10 +47,45 @@ class SecondFailureTest {
         assertServes();
     }
 
+    /** Any of the three may be the leader. */
+    @ParameterizedTest
+    @CsvSource({"2, 1, 5", "2, 0, 5", "0, 1, 5", "0, 2, 5", "1, 0, 12", "1, 2, 12", "0, 1, 12"})
+    void aPauseAndThenALossNeedNoOperator(int paused, int lost, int seconds) {
+        start(World.plan().regions("east"));
+        world.node("east-" + paused).pause();
+        world.run(Duration.ofSeconds(seconds));
+        world.node("east-" + lost).destroy();
+        world.node("east-" + paused).resume();
+
+        assertServes();
+    }
+
+    @Test
+    void aNodeThatStaysPausedDoesNotHoldUpARestart() {
+        start(World.plan().regions("east"));
+        world.node("east-2").pause();
+        world.run(Duration.ofSeconds(17));
+        restart(world.node("east-1"));
+
+        assertServes();
+    }
+
+    @Test
+    void norDoesOneThatDiesInItsPause() {
+        start(World.plan().regions("east"));
+        world.node("east-2").pause();
+        world.run(Duration.ofSeconds(5));
+        world.node("east-2").losePower();
+        world.run(Duration.ofSeconds(1));
+        restart(world.node("east-1"));
+
+        assertServes();
+    }
+
     @Test
     @ExpectedToFail("a replica that has lost its vote gets it back only from both of the others")
-    void aPauseAndThenALossNeedNoOperator() {
-        suffer(Failures.A_PAUSE_AND_THEN_A_LOSS);
+    void anOutageAndThenALossNeedNoOperator() {
+        suffer(Failures.AN_OUTAGE_AND_THEN_A_LOSS);
         assertServes();
     }
 
@@ -85,11 +121,11 @@ class SecondFailureTest {
         boolean isLone = failures == Failures.A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST;
         start(World.plan().regions("east").replicas(isLone ? 1 : 3));
         switch (failures) {
-            case A_PAUSE_AND_THEN_A_LOSS -> {
-                world.node("east-2").pause();
+            case AN_OUTAGE_AND_THEN_A_LOSS -> {
+                world.node("east-2").crash();
                 world.run(Duration.ofSeconds(5));
                 world.node("east-1").destroy();
-                world.node("east-2").resume();
+                world.node("east-2").restart();
             }
             case A_LOSS_AND_THEN_A_RESTART -> {
                 world.node("east-2").destroy();
