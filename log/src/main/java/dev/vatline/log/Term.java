@@ -29,6 +29,9 @@ final class Term {
     private @Nullable Leading leading;
     private @Nullable Steering steering;
 
+    /** Whether all the wanted members are in one region. Commits then wait for no other, whose last voter may be dead. */
+    private boolean isGathering;
+
     Term(int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader) {
         this.self = self;
         this.desired = desired;
@@ -36,7 +39,7 @@ final class Term {
         this.leader = leader;
         this.writer = source.writer();
         releases = new ReleaseSender(self, leader, writer, source.peers(), desired);
-        leader.setElsewhere(member -> desired.areApart(self, member));
+        leader.setElsewhere(member -> !isGathering && desired.areApart(self, member));
     }
 
     int number() {
@@ -86,6 +89,7 @@ final class Term {
 
     /** Guests are fed from the start of the term, which may need one as its copy in another region. */
     void steer() {
+        isGathering = desired.members().size() > 1 && !desired.spanRegions(desired.members());
         // A lone voter hears nobody but its members, so it cannot feed a newcomer before adding it.
         leader.setGuests(writer.log().members().voters().size() > 1 ? desired.members() : List.of());
         if (steering != null) {

@@ -41,7 +41,7 @@ final class Amender {
     private Amender(CharterDraft draft, CheckIns roll) {
         this.draft = draft;
         this.roll = roll;
-        retirements = new Retirements(draft);
+        retirements = new Retirements(draft, roll);
     }
 
     static Charter amend(Charter charter, Amendment amendment, CheckIns roll) throws Objection {
@@ -180,8 +180,7 @@ final class Amender {
                 .forEach(kernel -> lost.add(draft.kernels().get(kernel)));
         List<Seat> survivors = draft.liveKernels();
         List<Integer> silent = survivors.stream()
-                .filter(seat ->
-                        !Planner.canChange(seat, roll) || roll.hasLostHistory(seat.kernel()) || roll.isStuck(seat))
+                .filter(seat -> !Planner.isUp(seat, roll))
                 .map(Seat::kernel)
                 .toList();
         if (survivors.isEmpty()) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Says which replicas must move to another region: for a new placement, or because theirs is gone. */
-record Crossings(CharterDraft draft, List<String> usableRegions) {
+record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) {
     /** @param regions where it may go, the best first */
     record Crossing(int from, List<String> regions, String reason) {}
 
@@ -27,7 +27,9 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }
-            if (placement == Placement.REGION && (isSteady || isGone) && !region.equals(seat.region())) {
+            // A silent replica goes first. It keeps its group unsteady, and its region may never be heard from again.
+            boolean mayGoHome = isSteady || isGone || !roll.isPresent(node);
+            if (placement == Placement.REGION && mayGoHome && !region.equals(seat.region())) {
                 return Optional.of(new Crossing(node, List.of(seat.region()), "the placement is region"));
             }
             if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > 1) {

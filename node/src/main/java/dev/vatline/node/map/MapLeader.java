@@ -146,13 +146,12 @@ public final class MapLeader {
     public boolean canJudge(Amendment amendment) {
         refresh();
         return switch (amendment) {
-            case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _ ->
+            case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
                 roll.isComplete(latest.map());
             case Amendment.Add _,
                     Amendment.Issue _,
                     Amendment.Revoke _,
                     Amendment.Repaired _,
-                    Amendment.Retire _,
                     Amendment.Keep _,
                     Amendment.Advance _ -> true;
         };

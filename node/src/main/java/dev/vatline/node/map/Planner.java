@@ -97,6 +97,11 @@ final class Planner {
         return 2 * present > seat.replicas().size();
     }
 
+    /** Whether a kernel can serve, as far as the keepers know. */
+    static boolean isUp(Seat seat, CheckIns roll) {
+        return canChange(seat, roll) && !roll.hasLostHistory(seat.kernel()) && !roll.isStuck(seat);
+    }
+
     private void evacuate() {
         for (Seat seat : draft.liveSeats()) {
             Optional<Integer> unfit = seat.replicas().stream()
@@ -132,7 +137,7 @@ final class Planner {
     }
 
     private void cross() {
-        Crossings crossings = new Crossings(draft, List.copyOf(usableByRegion.keySet()));
+        Crossings crossings = new Crossings(draft, roll, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
             if (canChange(seat, roll)) {
                 crossings
@@ -150,7 +155,7 @@ final class Planner {
     private void addKernels(String region) {
         List<Integer> usable = usable(region);
         long wanted = (long) usable.size() * draft.layout.kernelsPerNode();
-        Retirements retirements = new Retirements(draft);
+        Retirements retirements = new Retirements(draft, roll);
         // A kernel that is being merged must know of all the others.
         long existing = retirements.isAnyMerging() ? wanted : retirements.countKernels(region);
         for (long i = existing; i < wanted && draft.kernels().size() < Names.MAX_KERNELS; i++) {

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The changes to a charter that retire kernels. */
-record Retirements(CharterDraft draft) {
+record Retirements(CharterDraft draft, CheckIns roll) {
     /** @param region where their heirs are, or empty for each one's own */
     void start(List<Integer> kernels, String region) throws Objection {
         for (int kernel : new TreeSet<>(kernels)) {
@@ -53,6 +53,10 @@ record Retirements(CharterDraft draft) {
         }
         if (next == Stage.MERGING && (isAnyMerging() || draft.heirs.stream().anyMatch(heir -> !heir.isRepaired()))) {
             throw new Objection("another kernel is being merged or abandoned");
+        }
+        // A merge cannot be taken back, and it ends only when every kernel has answered.
+        if (next == Stage.MERGING && !draft.liveKernels().stream().allMatch(seat -> Planner.isUp(seat, roll))) {
+            throw new Objection("a kernel is down");
         }
         draft.retirees.put(kernel, retiree.at(next, hasStranded));
         if (next == Stage.RETIRED) {
@@ -102,8 +106,17 @@ record Retirements(CharterDraft draft) {
     }
 
     private int chooseHeir(Seat seat, String region, List<Integer> retiring) throws Objection {
-        return staying(region.isEmpty() ? seat.region() : region).stream()
+        List<Integer> candidates = staying(region.isEmpty() ? seat.region() : region).stream()
                 .filter(kernel -> !retiring.contains(kernel))
+                .toList();
+        List<Integer> running = candidates.stream()
+                .filter(kernel -> Planner.isUp(draft.kernels().get(kernel), roll))
+                .toList();
+        if (running.isEmpty() && !candidates.isEmpty()) {
+            throw new Objection("kernel %d cannot be retired while all that could take its place are down: %s"
+                    .formatted(seat.kernel(), candidates));
+        }
+        return running.stream()
                 .min(Comparator.comparingLong(kernel -> draft.retirees.values().stream()
                         .filter(retiree -> holder(retiree.heir()) == kernel)
                         .count()))

@@ -2,13 +2,18 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
     @Test
@@ -43,6 +48,37 @@ class PlacementTest {
         assertThat(map.kernels())
                 .allMatch(seat -> seat.holders().stream()
                         .allMatch(node -> map.node(node).region().equals(seat.region())));
+    }
+
+    /** The region is lost before the change is asked for, or while its first moves are under way. */
+    @ParameterizedTest
+    @ValueSource(ints = {-10_000, 0, 600, 1200})
+    void aSpreadClusterThatHasLostARegionIsGatheredInTheOthers(int lostAfterMillis) {
+        World world = World.plan().spreadReplicas().start();
+        Operator operator = new Operator(world, "east");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 6));
+        assertThat(client.await(tally.count(1))).isOne();
+        operator.amend(new Amendment.Retire(List.of(6, 7, 8), "east"));
+        operator.awaitMap(map -> map.liveKernels().size() == 6);
+        Runnable lose = () -> world.nodesIn("south").forEach(SimulatedNode::destroy);
+        if (lostAfterMillis < 0) {
+            lose.run();
+            world.run(Duration.ofMillis(-lostAfterMillis));
+        } else {
+            world.after(Duration.ofMillis(lostAfterMillis), lose);
+        }
+
+        operator.amend(new Amendment.Place(Placement.REGION));
+        operator.awaitMap(map -> map.liveKernels().stream()
+                .allMatch(seat -> seat.holders().stream()
+                        .allMatch(node -> map.node(node).region().equals(seat.region()))));
+        world.run(Duration.ofSeconds(10));
+        world.nodesIn("south").forEach(node -> operator.amend(new Amendment.Drain(node.name())));
+
+        assertThat(operator.awaitHealthy().named("south-0")).isNull();
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
     @Test

@@ -132,6 +132,32 @@ class RetirementTest {
     }
 
     @Test
+    void aKernelThatIsDownIsNoHeir() {
+        world.node("west-0").destroy();
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Retire(List.of(3), ""))))
+                .isInstanceOfSatisfying(
+                        AdminReply.Refused.class,
+                        refused -> assertThat(refused.reason()).contains("are down: [2]"));
+        operator.amend(new Amendment.Retire(List.of(1), "west"));
+        operator.awaitMap(map -> map.retirees().containsKey(1));
+        assertThat(world.map().retirees().get(1).heir()).isEqualTo(3);
+    }
+
+    @Test
+    void noMergeBeginsWhileAKernelIsDown() {
+        world.node("west-0").losePower();
+        world.run(Duration.ofSeconds(10));
+        operator.amend(new Amendment.Retire(List.of(1), ""));
+        world.run(Duration.ofSeconds(20));
+        assertThat(world.map().retirees().get(1).stage()).isEqualTo(Retiree.Stage.EMPTYING);
+
+        world.heal();
+        operator.awaitMap(map -> map.isRetired(1));
+    }
+
+    @Test
     void aRetiredKernelIsNotReplacedUntilItsRegionGrows() {
         retire("", 1);
         world.run(Duration.ofSeconds(10));
