@@ -2,7 +2,7 @@
 
 **How it showed.** A record's migration took `Old(long cents, String unit)`, where no version had saved a `unit`. It was accepted, and got null. So was a new `String` component, if the object that held the record gained a migration in the same version.
 
-Found by: a model that read the code.
+Found by: a model that read the code, and an independent tester (a model), on real nodes.
 
 **Cause.** The check of new components skipped all that is in an earlier form.
 

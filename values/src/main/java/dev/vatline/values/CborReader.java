@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -105,8 +106,13 @@ final class CborReader {
         return ahead.nextName();
     }
 
-    /** Copies the current item with its references numbered anew, and moves to its last token. */
-    void copy(CborWriter out, LongUnaryOperator renumber) {
+    /**
+     * Copies the current item with its references numbered anew, and moves to its last token.
+     *
+     * @param isPlace whether an item, by its offset, is to be shown to {@code replaces}
+     * @param replaces runs when all before that item has been copied, and returns whether it has written something instead
+     */
+    void copy(CborWriter out, LongUnaryOperator renumber, IntPredicate isPlace, IntPredicate replaces) {
         int copied = start;
         int inside = token == ItemKind.LIST || token == ItemKind.FIELDS ? depth : depth + 1;
         for (; ; next()) {
@@ -114,6 +120,13 @@ final class CborReader {
                 out.raw(Arrays.copyOfRange(bytes, copied, start));
                 out.reference(renumber.applyAsLong(argument));
                 copied = offset;
+            } else if (token != ItemKind.END && isPlace.test(start)) {
+                out.raw(Arrays.copyOfRange(bytes, copied, start));
+                copied = start;
+                if (replaces.test(start)) {
+                    skip();
+                    copied = offset;
+                }
             }
             if (depth < inside) {
                 out.raw(Arrays.copyOfRange(bytes, copied, offset));

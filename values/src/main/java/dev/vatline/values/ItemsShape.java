@@ -45,9 +45,25 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
             if (collection instanceof Set<?> set && set.size() < items.size()) {
                 throw ValueException.wrongType("a " + describe() + " has an item twice");
             }
+            if (in.isSaved() && !wasSorted(tag) && (collection instanceof SortedSet || collection instanceof EnumSet)) {
+                requireSameOrder(items, (Collection<?>) collection, this);
+            }
             return collection;
         } catch (NullPointerException | ClassCastException error) {
             throw ValueException.wrongType("an item cannot be kept in a " + describe());
+        }
+    }
+
+    static boolean wasSorted(int tag) {
+        return tag == Cbor.SORTED_TAG || tag == Cbor.BY_ENUM_TAG;
+    }
+
+    /** A later version may have widened a sorted type, and saved an order of its own. */
+    static void requireSameOrder(List<@Nullable Object> saved, Collection<?> sorted, Shape shape) {
+        if (!saved.equals(new ArrayList<>(sorted))) {
+            throw new ValueException(
+                    ValueException.Kind.WOULD_LOSE_DATA,
+                    "a " + shape.describe() + " would lose the order in which another version saved it");
         }
     }
 

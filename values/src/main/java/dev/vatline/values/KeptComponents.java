@@ -1,8 +1,10 @@
 package dev.vatline.values;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ public final class KeptComponents implements UnknownComponents {
     private @Nullable IdentityHashMap<Object, List<Unknown>> owed;
 
     private boolean isOwing;
+    private List<Unknown> followed = List.of();
 
     @Override
     public void found(Object record, List<Unknown> components) {
@@ -56,6 +59,19 @@ public final class KeptComponents implements UnknownComponents {
             owed.remove(record);
         }
         return of(record);
+    }
+
+    /** Notes that one has been written with the present state of an object that it shares. */
+    void follow(Unknown component) {
+        if (followed.isEmpty()) {
+            followed = new ArrayList<>();
+        }
+        followed.add(new Unknown(component.name(), component.value(), Map.of()));
+    }
+
+    /** Those that were so written, as a scan of the earlier state finds them. They may have changed, but are not lost. */
+    public List<Unknown> followed() {
+        return followed;
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,8 +23,24 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
 
     @Override
     public Object read(ValueReader in) {
-        Map<@Nullable Object, @Nullable Object> map = empty(in.cbor().tag());
-        if (in.token() == ItemKind.FIELDS) {
+        int tag = in.cbor().tag();
+        Map<@Nullable Object, @Nullable Object> map = empty(tag);
+        if (!in.isSaved() || ItemsShape.wasSorted(tag) || map instanceof LinkedHashMap) {
+            return fill(map, in);
+        }
+        Map<@Nullable Object, @Nullable Object> saved = fill(new LinkedHashMap<>(), in);
+        saved.forEach((each, held) -> add(map, each, held));
+        ItemsShape.requireSameOrder(new ArrayList<>(saved.keySet()), map.keySet(), this);
+        return map;
+    }
+
+    private Map<@Nullable Object, @Nullable Object> fill(Map<@Nullable Object, @Nullable Object> map, ValueReader in) {
+        if (in.token() == ItemKind.FIELDS && canReplaceString(key)) {
+            while (in.nextItem()) {
+                add(map, in.value(key), in.nextValue(value));
+            }
+            return map;
+        } else if (in.token() == ItemKind.FIELDS) {
             for (String name = in.nextField(); name != null; name = in.nextField()) {
                 if (key != Scalar.STRING && key != Scalar.ANY) {
                     throw ValueException.wrongType("expected " + describe() + " as a list of [key, value] pairs");
@@ -41,6 +58,16 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
             }
         }
         return map;
+    }
+
+    /** Whether an earlier version may have had strings in a key's place. */
+    private static boolean canReplaceString(Shape key) {
+        return switch (key) {
+            case Shape.OptionalOf(Shape content) -> content == Scalar.STRING || canReplaceString(content);
+            case ConvertedShape converted -> converted.saved() == Scalar.STRING || canReplaceString(converted.saved());
+            case RecordShape record -> !record.migrations().isEmpty();
+            default -> false;
+        };
     }
 
     @Override

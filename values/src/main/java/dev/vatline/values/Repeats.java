@@ -59,11 +59,16 @@ public final class Repeats {
     /** A record counts too, since its constructor may copy what it is read with. */
     void written(Object value, int offset, int mutableCountBefore) {
         if (value instanceof Record ? mutableCount > mutableCountBefore : isMutable(value)) {
-            mutableCount++;
-            Integer earlier = putIfAbsent(value, offset);
-            if (earlier != null) {
-                pairs.add(List.of(earlier, offset));
-            }
+            note(value, offset);
+        }
+    }
+
+    /** Notes a place of something that can change, or of what stands for that. */
+    void note(Object value, int offset) {
+        mutableCount++;
+        Integer earlier = putIfAbsent(value, offset);
+        if (earlier != null) {
+            pairs.add(List.of(earlier, offset));
         }
     }
 

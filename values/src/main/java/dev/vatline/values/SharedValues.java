@@ -9,10 +9,20 @@ import org.jspecify.annotations.Nullable;
 public final class SharedValues {
     private record Read(Object value, Shape shape) {}
 
-    /** For the offset of each shared place, that of the first place with the same object. */
-    private final Map<Integer, Integer> firstOffsets = new HashMap<>();
+    /** The places that hold one object. */
+    public static final class Group {
+        private @Nullable Read first;
 
-    private final Map<Integer, Read> firsts = new HashMap<>();
+        /** Null if all of them are unknown to this version. */
+        @Nullable
+        Object object() {
+            return first == null ? null : first.value;
+        }
+    }
+
+    /** By the offset of each shared place. */
+    private final Map<Integer, Group> groups = new HashMap<>();
+
     private @Nullable ValueException mismatch;
 
     /** Reads the current item, which is {@link Repeats#pairs}. */
@@ -20,9 +30,8 @@ public final class SharedValues {
         in.startList();
         while (in.nextItem()) {
             in.startList();
-            Integer first = (Integer) in.nextValue(Scalar.INT);
-            firstOffsets.put(first, first);
-            firstOffsets.put((Integer) in.nextValue(Scalar.INT), first);
+            Group group = groups.computeIfAbsent((Integer) in.nextValue(Scalar.INT), _ -> new Group());
+            groups.put((Integer) in.nextValue(Scalar.INT), group);
             in.nextItem();
         }
     }
@@ -34,13 +43,19 @@ public final class SharedValues {
         }
     }
 
+    @Nullable
+    Group groupAt(int offset) {
+        return groups.get(offset);
+    }
+
     /** What belongs in a place, given its own copy. A wrapper, such as an Optional, has the offset of its content. */
     Object share(int offset, Object copy, Shape shape) {
-        Integer firstOffset = firstOffsets.get(offset);
-        if (firstOffset == null || copy instanceof Remote || !(Repeats.isMutable(copy) || copy instanceof Record)) {
+        Group group = groups.get(offset);
+        if (group == null || copy instanceof Remote || !(Repeats.isMutable(copy) || copy instanceof Record)) {
             return copy;
         }
-        Read first = firsts.computeIfAbsent(firstOffset, _ -> new Read(copy, shape));
+        Read first = group.first == null ? new Read(copy, shape) : group.first;
+        group.first = first;
         if (first.shape.equals(shape)
                 || (first.value.getClass() == copy.getClass() && RoundTrip.isSame(first.value, copy))) {
             return first.value;

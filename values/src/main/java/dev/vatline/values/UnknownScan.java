@@ -37,7 +37,13 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
             }
             case ConvertedShape converted -> item(name, converted.saved());
             case RecordShape record -> components(name, record);
-            default -> in.skip();
+            default -> {
+                if (in.form() > 1 && shape != Scalar.ANY) {
+                    found.accept(in.unknown(name));
+                } else {
+                    in.skip();
+                }
+            }
         }
     }
 

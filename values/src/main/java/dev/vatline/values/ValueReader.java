@@ -2,7 +2,9 @@ package dev.vatline.values;
 
 import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Value;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +62,16 @@ public final class ValueReader {
     public Unknown unknown(String name) {
         CborWriter out = new CborWriter();
         NameIndex names = new NameIndex();
-        in.copy(out, _ -> names.add(name()));
-        return new Unknown(name, new Value(out.finish(), names.finish()));
+        Map<Integer, SharedValues.Group> places = new HashMap<>();
+        in.copy(out, _ -> names.add(name()), offset -> groupAt(offset) != null, offset -> {
+            places.put(out.size(), Objects.requireNonNull(groupAt(offset)));
+            return false;
+        });
+        return new Unknown(name, new Value(out.finish(), names.finish()), places);
+    }
+
+    private SharedValues.@Nullable Group groupAt(int offset) {
+        return shared == null ? null : shared.groupAt(offset);
     }
 
     /** The {@linkplain dev.vatline.api.Migration form} of the current item. */

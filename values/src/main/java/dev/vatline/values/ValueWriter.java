@@ -20,6 +20,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -115,7 +116,26 @@ public final class ValueWriter {
         out.text(field.name());
         CborReader in = new CborReader(field.value().bytes());
         in.next();
-        in.copy(out, index -> references.add(field.value().references()[(int) index]));
+        in.copy(
+                out,
+                index -> references.add(field.value().references()[(int) index]),
+                field.shared()::containsKey,
+                offset -> writeShared(Objects.requireNonNull(field.shared().get(offset))));
+        if (kept != null && !field.shared().isEmpty()) {
+            kept.follow(field);
+        }
+    }
+
+    /** Writes the object of a place in something unknown, if this version has it. Otherwise it notes the place, and returns false. */
+    private boolean writeShared(SharedValues.Group group) {
+        Object object = group.object();
+        if (object != null) {
+            value(object);
+        } else if (keepsSharing) {
+            repeats = repeats == null ? new Repeats() : repeats;
+            repeats.note(group, out.size());
+        }
+        return object != null;
     }
 
     /** Writes a record, followed by components that its class does not declare. */

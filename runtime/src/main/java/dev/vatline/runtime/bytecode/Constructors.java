@@ -42,6 +42,12 @@ import org.jspecify.annotations.Nullable;
 final class Constructors {
     /** One field's initializer: the code that leaves its value on top of the stack. */
     record Initializer(FieldInstruction assignment, List<CodeElement> value) {
+        private boolean readsItsField() {
+            return value.stream()
+                    .anyMatch(element -> element instanceof FieldInstruction access
+                            && access.name().equals(assignment.name()));
+        }
+
         private List<String> instructions() {
             return value.stream()
                     .filter(Instruction.class::isInstance)
@@ -68,18 +74,22 @@ final class Constructors {
             }
         }
         ofEachConstructor.forEach(initializers::putAll);
-        initializers.forEach((field, initializer) -> {
-            for (Map<String, Initializer> others : ofEachConstructor) {
-                Initializer other = others.get(field);
-                if (other == null || !other.instructions().equals(initializer.instructions())) {
-                    constructed.add(field);
-                }
+        Map.copyOf(initializers).forEach((field, initializer) -> {
+            if (!isInEveryConstructor(field, initializer)
+                    || (constructed.contains(field) && initializer.readsItsField())) {
+                constructed.add(field);
+                initializers.remove(field);
             }
         });
-        initializers.keySet().removeAll(constructed);
     }
 
-    /** By the field's name. */
+    private boolean isInEveryConstructor(String field, Initializer initializer) {
+        return ofEachConstructor.stream()
+                .map(found -> found.get(field))
+                .allMatch(other -> other != null && other.instructions().equals(initializer.instructions()));
+    }
+
+    /** By the field's name. A constructor may go on to change one of these, which is then {@link #constructed} too. */
     Map<String, Initializer> initializers() {
         return initializers;
     }
@@ -99,7 +109,8 @@ final class Constructors {
                     .filter(this::isSuperCall)
                     .isPresent();
             Initializer initializer = callsSuper ? asInitializer(statement) : null;
-            if (initializer == null || found.put(initializer.assignment().name().stringValue(), initializer) != null) {
+            if (initializer == null
+                    || found.putIfAbsent(initializer.assignment().name().stringValue(), initializer) != null) {
                 statement.forEach(this::noteEffects);
             }
         }

@@ -10,6 +10,7 @@ import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
@@ -21,6 +22,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,22 @@ public final class Initializers {
 
     public static boolean hasInitializer(Field field) {
         return METHODS.get(field.getDeclaringClass()).containsKey(INITIAL + field.getName());
+    }
+
+    /** The instructions that give each of a class's fields its first value, by the field's name. */
+    public static Map<String, List<Instruction>> instructionsOf(ClassModel model) {
+        Map<String, List<Instruction>> all = new HashMap<>();
+        // The first loads the object whose field is set.
+        new Constructors(model)
+                .initializers()
+                .forEach((field, initializer) -> all.put(
+                        field,
+                        initializer.value().stream()
+                                .filter(Instruction.class::isInstance)
+                                .map(Instruction.class::cast)
+                                .skip(1)
+                                .toList()));
+        return all;
     }
 
     /** Whether an instruction sets a field, or gets a container from it that could then be filled. */

@@ -3,6 +3,7 @@ package dev.vatline.runtime.program;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class Absences {
     private Absences() {}
 
     /** Why the new version could not be trusted with a part that both have, or null. */
-    static @Nullable String problem(String path, Part before, Part after, Schema saved) {
+    static @Nullable String problem(String path, Part before, Part after, Schema saved, boolean allowRemovals) {
         boolean isLate = before.is(Mark.LATE) || before.is(Mark.REMOVED);
         if (after.is(Mark.TAKEN)) {
             return isLate && !after.type().endsWith("?")
@@ -25,16 +26,45 @@ final class Absences {
                     : null;
         } else if (!isLate && !isNewInItsForm(path, before, saved)) {
             return null;
+        } else if (before.role() == Role.COMPONENT
+                && hasDefault(before)
+                && after.type().endsWith("?")) {
+            return after.is(Mark.MIGRATED) || allowRemovals
+                    ? null
+                    : path + LATE
+                            + "would be empty in the records that have not been saved since; if you mean it, allow removals";
         } else if (before.role() == Role.COMPONENT) {
             return hasDefault(before) && after.is(Mark.NEEDS_VALUE) && !before.is(Mark.NEEDS_VALUE)
                     ? path + LATE + "would be null in old records: give the record that has it a @Migration"
                     : null;
+        } else if (before.is(Mark.LATE)
+                && !before.is(Mark.REMOVED)
+                && after.is(Mark.NEEDS_VALUE)
+                && !before.is(Mark.NEEDS_VALUE)) {
+            return path + LATE
+                    + "now only the constructor can set it, which does not run for old objects: add a @Migration";
         } else if (before.is(Mark.INITIALIZED) && !after.is(Mark.INITIALIZED)) {
             return path + LATE
                     + "old objects may still need its initializer: keep that, or add a @Migration that takes it";
         }
         return hasDefault(before) && after.is(Mark.STARTS_NULL) && !before.is(Mark.STARTS_NULL)
                 ? path + LATE + "would be null in old objects: give it an initializer"
+                : null;
+    }
+
+    /** Why a field that both versions have cannot start as something else, or null. */
+    static @Nullable String otherFirstValue(String path, Schema saved, Schema next) {
+        Part before = Objects.requireNonNull(saved.parts().get(path));
+        boolean mayBeAbsent = before.is(Mark.LATE)
+                || (isNewInItsForm(path, before, saved)
+                        && hasSaved(
+                                Role.FIELD,
+                                Objects.requireNonNull(saved.parts().get(before.parent()))
+                                        .parent(),
+                                saved));
+        return mayBeAbsent && !Objects.requireNonNull(next.parts().get(path)).is(Mark.TAKEN)
+                ? path + LATE + "its first value has changed, so old objects that have had no turn since would get"
+                        + " the new one; if you mean it, allow removals"
                 : null;
     }
 

@@ -28,6 +28,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class CodeReach {
     /** The fingerprint of a constructor that stores what it is given. */
     private static final String PLAIN = "plain";
 
+    /** In place of a method's name, for an instance field's initializer. The descriptor is then the field's name. */
+    private static final String INITIALIZER = "<field>";
+
     private static final String DURABLE = SourceLines.nameOf(Durable.class);
 
     /** The statement that initializes a static field counts as one: it has the field's name in place of a descriptor. */
@@ -60,6 +64,7 @@ final class CodeReach {
 
     private final Map<String, ClassModel> classes;
     private final Map<String, List<String>> ancestries = new HashMap<>();
+    private final Map<String, Map<String, List<Instruction>>> initializers = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
         this.classes = classes;
@@ -80,6 +85,40 @@ final class CodeReach {
     /** Differs between versions if a conversion's code does. */
     String fingerprintOfConversion(Class<?> type) {
         return fingerprint(methodsOf(SourceLines.nameOf(type), Set.of("save", "restore")::contains));
+    }
+
+    /** Differs between versions if a field's initializer may give another value. Empty if it has none. */
+    Optional<String> fingerprintOfInitializer(Field field) {
+        Method initializer = new Method(SourceLines.nameOf(field.getDeclaringClass()), INITIALIZER, field.getName());
+        List<Instruction> code = instructions(initializer);
+        if (code.isEmpty()) {
+            return Optional.empty();
+        }
+        String read = code.stream()
+                .flatMap(each -> each instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD
+                        ? Stream.of(" " + access.name().stringValue())
+                        : Stream.empty())
+                .collect(Collectors.joining());
+        return Literals.of(code).or(() -> Optional.of(fingerprint(List.of(initializer)) + read));
+    }
+
+    /** The fields that a durable class's constructors read, and through which they could change what is inside. */
+    Set<String> readByConstructors(Class<?> type) {
+        List<String> lineage = lineage(SourceLines.nameOf(type));
+        List<Method> constructors = lineage.stream()
+                .flatMap(level -> methodsOf(level, INIT_NAME::equals).stream())
+                .toList();
+        Set<String> fields = new HashSet<>();
+        for (Method method : reach(constructors, lineage, next -> !next.isConstant())) {
+            for (Instruction instruction : instructions(method)) {
+                if (instruction instanceof FieldInstruction access
+                        && access.opcode() == Opcode.GETFIELD
+                        && lineage.contains(access.owner().asInternalName())) {
+                    fields.add(access.name().stringValue());
+                }
+            }
+        }
+        return fields;
     }
 
     /**
@@ -331,7 +370,15 @@ final class CodeReach {
     }
 
     private List<Instruction> instructions(Method method) {
-        if (!method.isConstant()) {
+        if (method.name.equals(INITIALIZER)) {
+            return initializers
+                    .computeIfAbsent(
+                            method.owner,
+                            owner -> Optional.ofNullable(classes.get(owner))
+                                    .map(Initializers::instructionsOf)
+                                    .orElse(Map.of()))
+                    .getOrDefault(method.descriptor, List.of());
+        } else if (!method.isConstant()) {
             return instructions(modelOf(method));
         }
         List<Instruction> all = instructions(modelOf(new Method(method.owner, CLASS_INIT_NAME, "()V")));

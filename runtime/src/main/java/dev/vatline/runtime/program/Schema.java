@@ -43,7 +43,9 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         /** An enum's constant, or a sealed interface's record. */
         CASE,
         /** What a collection, a promise or a table holds. */
-        CONTENT
+        CONTENT,
+        /** What a field is in an object that was saved without it. Its type is a fingerprint. */
+        FIRST_VALUE
     }
 
     /** A fact about a part. */
@@ -164,6 +166,10 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
 
     static String fieldPath(String type, String field) {
         return type + "." + field;
+    }
+
+    static String firstValuePath(String field) {
+        return field + " at first";
     }
 
     static String tablePath(String type, String field) {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Lists the parts of a {@link Schema}, by walking the same shapes that values are read with. */
@@ -63,7 +64,13 @@ final class SchemaBuilder {
                 "",
                 outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
         Set<String> setByOthers = code.setByOthers(type.type());
+        Set<String> read = code.readByConstructors(type.type());
+        Set<Field> filled = type.slots().values().stream()
+                .filter(slot -> read.contains(slot.field().getName()) && ObjectType.hasContainerInside(slot))
+                .map(ObjectType.Slot::field)
+                .collect(Collectors.toSet());
         Predicate<Field> needsConstructor = field -> type.needsConstructor(field)
+                || filled.contains(field)
                 || (field.getType() != Optional.class && setByOthers.contains(field.getName()));
         for (int form = 1; form <= type.form(); form++) {
             addFields(type, form, needsConstructor);
@@ -105,6 +112,9 @@ final class SchemaBuilder {
             mark(path, Mark.NEEDS_VALUE, form == type.form() && needsConstructor.test(slot.field()));
             mark(path, Mark.INITIALIZED, isInitialized);
             mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
+            String first = code.fingerprintOfInitializer(slot.field())
+                    .orElseGet(() -> Literals.ofDefault(slot.shape().ofAbsent()));
+            add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, first);
         });
     }
 

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +63,17 @@ public record Upgrade(Schema saved, Schema next) {
                 if (after != null && !after.type().equals(before.type()) && isKept(before.parent()) && !allowRemovals) {
                     problems.add(new Problem(path, before.parent() + KEY_CODE_CHANGED));
                 }
+            } else if (before.role() == Role.FIRST_VALUE) {
+                if (after != null
+                        && !after.type().equals(before.type())
+                        && !allowRemovals
+                        && isSound(before.parent())) {
+                    add(before.parent(), Absences.otherFirstValue(before.parent(), saved, next), problems);
+                }
             } else if (after != null && !canRead(before, after)) {
                 problems.add(new Problem(path, change(path, before, after)));
             } else if (after != null) {
-                add(path, Absences.problem(path, before, after, saved), problems);
+                add(path, Absences.problem(path, before, after, saved, allowRemovals), problems);
             } else if (isKept(before.parent())) {
                 add(before.parent(), removal(path, before, allowRemovals), problems);
             }
@@ -112,6 +120,16 @@ public record Upgrade(Schema saved, Schema next) {
         return before == null || (after != null && canRead(before, after));
     }
 
+    /** Whether a field that both versions have gives no other reason to refuse. */
+    private boolean isSound(String field) {
+        Part before = saved.parts().get(field);
+        Part after = next.parts().get(field);
+        return before != null
+                && after != null
+                && canRead(before, after)
+                && Absences.problem(field, before, after, saved, false) == null;
+    }
+
     /** Whether something may have been saved that has the part's parent and lacks the part. */
     private boolean isAdded(String path, Part after) {
         Part before = saved.parts().get(path);
@@ -154,6 +172,12 @@ public record Upgrade(Schema saved, Schema next) {
         if (added != null) {
             return replaced(path, added);
         }
+        String late =
+                before.role() == Role.COMPONENT && !before.is(Mark.REMOVED) ? lateComponent(before.parent()) : null;
+        if (late != null) {
+            return path + " is removed, and " + late + " was added by an upgrade, so old records could not be read:"
+                    + " make that Optional, or add a @Migration";
+        }
         String problem = switch (before.role()) {
             case CLASS -> "the class " + path + " is removed, and objects of it may exist" + RENAME;
             case INTERFACE -> path + " is removed, and objects may be exported under it" + RENAME;
@@ -166,7 +190,7 @@ public record Upgrade(Schema saved, Schema next) {
             // An object keeps a removed field, so that is harmless unless something else is meant to take its place.
             case FIELD -> addedState(before).map(other -> replaced(path, other)).orElse(null);
             case COMPONENT -> path + " is removed, and its saved values would be out of reach" + RENAME + CONVERT;
-            case FORMER_FIELD, KEY, KEY_CODE, CONTENT -> null;
+            case FORMER_FIELD, KEY, KEY_CODE, CONTENT, FIRST_VALUE -> null;
         };
         return problem == null || allowRemovals || before.is(Mark.REMOVED)
                 ? null
@@ -175,10 +199,20 @@ public record Upgrade(Schema saved, Schema next) {
 
     /** The path of a component that the record gains and that is not optional, or null. */
     private @Nullable String addedComponent(String record) {
+        return neededComponent(record, (path, part) -> !saved.parts().containsKey(path) || isAdded(path, part));
+    }
+
+    /** The same, for one that an earlier upgrade added. */
+    private @Nullable String lateComponent(String record) {
+        return neededComponent(
+                record, (path, part) -> saved.parts().getOrDefault(path, part).is(Mark.LATE));
+    }
+
+    private @Nullable String neededComponent(String record, BiPredicate<String, Part> test) {
         return next.parts().subMap(record + ".", record + "/").entrySet().stream()
-                .filter(added -> added.getValue().parent().equals(record)
-                        && !added.getValue().type().endsWith("?")
-                        && (!saved.parts().containsKey(added.getKey()) || isAdded(added.getKey(), added.getValue())))
+                .filter(each -> each.getValue().parent().equals(record)
+                        && !each.getValue().type().endsWith("?")
+                        && test.test(each.getKey(), each.getValue()))
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(null);

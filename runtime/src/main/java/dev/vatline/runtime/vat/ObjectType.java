@@ -4,9 +4,9 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.Label;
 import dev.vatline.values.Migrator;
-import dev.vatline.values.RecordShape;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
 import dev.vatline.values.Shape;
@@ -35,8 +35,7 @@ public final class ObjectType {
      *
      * @param isMutable whether a program could change one of its values in place
      */
-    public record TableSlot(
-            String name, Field field, KeyCodec keys, Shape values, boolean isMutable, boolean hasRecords) {}
+    public record TableSlot(String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {}
 
     private static final ClassValue<ObjectType> TYPES = new ClassValue<>() {
         @Override
@@ -121,6 +120,13 @@ public final class ObjectType {
         return field.getType() != Optional.class && Initializers.isConstructed(field, type);
     }
 
+    /** Whether a field's value is no collection itself, but has one inside that its holder could fill. */
+    public static boolean hasContainerInside(Slot slot) {
+        return !(slot.shape() instanceof ConvertedShape)
+                && !Contents.isContainer(slot.shape())
+                && Shapes.anyPart(slot.shape(), Contents::isContainer);
+    }
+
     /** The label for a name that this class is saved under. */
     Label label(String name) {
         return name.equals(savedName) ? savedLabel : new Label(name);
@@ -196,8 +202,7 @@ public final class ObjectType {
                 KeyCodec keys = new KeyCodec(Shapes.of(arguments[0], bindings));
                 Shape values = Shapes.of(arguments[1], bindings);
                 boolean isMutable = Shapes.anyPart(values, Contents::isContainer);
-                boolean hasRecords = Shapes.anyPart(values, RecordShape.class::isInstance);
-                tables.put(name, new TableSlot(name, field, keys, values, isMutable, hasRecords));
+                tables.put(name, new TableSlot(name, field, keys, values, isMutable));
             } else {
                 slots.put(
                         name,

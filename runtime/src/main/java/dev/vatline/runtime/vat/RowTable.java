@@ -248,7 +248,7 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** Finds the unknown components in the saved rows that this turn replaces or removes. */
     void scanOverwritten(Losses losses) {
-        if (slot().hasRecords() && scope.isSaved(owner)) {
+        if (scope.isSaved(owner)) {
             for (byte[] whole : changes.keySet()) {
                 Value old = handedOut != null && handedOut.contains(whole)
                         ? null

@@ -383,6 +383,7 @@ public final class TurnScope implements Scope {
         if (losses.isEmpty()) {
             return;
         }
+        kept.followed().forEach(losses::saved);
         changedTables.forEach(table -> table.scanSaved(losses));
         objects()
                 .filter(saved -> states.containsKey(saved.name()))

@@ -54,6 +54,44 @@ class SleepingObjectsTest {
     }
 
     @Test
+    void norOneThatWouldBeEmptyUnlessThatIsMeant() {
+        String rows = "record Row(long cents%s) {} Table<Long, Row> t = table();";
+        Versions app = new Versions(source(rows.formatted(""), "", "0"));
+        assertThat(app.upgrade(source(rows.formatted(", long fee"), "", "0"))).isEmpty();
+        byte[] optional = Jars.compile(source(rows.formatted(", Optional<Long> fee"), "", "0"));
+        assertThat(app.upgrade(optional, false)).singleElement().asString().contains("would be empty");
+        assertThat(app.upgrade(optional, true)).isEmpty();
+    }
+
+    @Test
+    void norOneThatWouldBeNullIfItCameBesideAMigration() {
+        String members = "record R(long cents%s) {} R r; long limit;";
+        String taking =
+                members.replace("long limit;", TAKING.replaceFirst("%s", "long").replace("%s", ""));
+        Versions app = new Versions(source(members.formatted(""), "", "0"));
+        assertThat(app.upgrade(source(taking.formatted(", long fee"), "", "0"))).isEmpty();
+        assertThat(app.upgrade(source(taking.formatted(", BigDecimal fee"), "", "0")))
+                .singleElement()
+                .asString()
+                .contains("fee would be null");
+    }
+
+    /** A reader takes a record that lacks one component and has an unknown one for a rename. */
+    @Test
+    void aComponentIsNotRemovedFromBesideALateOne() {
+        String rows = "record Row(long cents%s) {} Table<Long, Row> t = table();";
+        Versions app = new Versions(source(rows.formatted(", String note"), "", "0"));
+        assertThat(app.upgrade(source(rows.formatted(", String note, long fee"), "", "0")))
+                .isEmpty();
+        assertThat(app.upgrade(Jars.compile(source(rows.formatted(", long fee"), "", "0")), true))
+                .singleElement()
+                .asString()
+                .contains("note is removed", "fee was added by an upgrade");
+        assertThat(app.upgrade(Jars.compile(source(rows.formatted(", Optional<Long> fee"), "", "0")), true))
+                .isEmpty();
+    }
+
+    @Test
     void aMigrationThatWasAcceptedEarlierParksASleeperUntilItCanTell() {
         Versions app = new Versions(source("", "", "0"));
         assertThat(app.upgrade(source("long limit = 100_000;", "", "limit"))).isEmpty();
@@ -248,8 +286,8 @@ class SleepingObjectsTest {
                 return new Design(
                         field, initializer, random.nextBoolean() ? "BigDecimal" : "Optional<BigDecimal>", component);
             }
-            // An initializer may be dropped or spelt out, and never gives another value.
-            String first = initializer.isEmpty() ? "0" : initializer;
+            // An initializer may be dropped or spelt out, or give another value.
+            String first = random.nextInt(4) == 0 ? "9" : initializer.isEmpty() ? "0" : initializer;
             return new Design(wider(field, random), random.nextBoolean() ? first : "", null, component);
         }
 

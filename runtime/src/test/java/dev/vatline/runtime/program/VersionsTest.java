@@ -299,6 +299,14 @@ class VersionsTest {
     }
 
     @Test
+    void aMapsKeysAreMigratedFromStrings() {
+        Versions app = new Versions(source("Map<String, Long> m = Map.of(\"ann\", 5L);", "", "m"));
+        String id = "record Id(String name) { @Migration(from = 1) static Id of(String old) { return new Id(old); } }";
+        assertThat(app.upgrade(source(id + " Map<Id, Long> m;", "", "m"))).isEmpty();
+        assertThat(List.of(app.run(""), app.run(""))).containsOnly("{Id[name=ann]=5}");
+    }
+
+    @Test
     void aMigrationThatIsDeclaredWronglyIsRefusedWhenItIsDeployed() {
         Map.of(
                         "record O(int a) {} @Migration(from = 2) void m(O o) {}",

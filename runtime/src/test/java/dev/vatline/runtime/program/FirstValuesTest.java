@@ -1,0 +1,105 @@
+package dev.vatline.runtime.program;
+
+import static dev.vatline.runtime.program.Versions.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.runtime.Jars;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
+class FirstValuesTest {
+    private static final String MIGRATION = " record None() {} @Migration(from = 1) void f(None old) {}";
+
+    private final Versions app = new Versions(source("int early;", "", "0"));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long n;                                            | long n = 1000;
+            long n = 100;                                      | long n = 5000;
+            long n;                                            | Optional<Long> n;
+            String n;                                          | String n = "none";
+            List<Long> n;                                      | List<Long> n = List.of(1L);
+            enum T { A, B } T n = T.A;                         | enum T { A, B } T n = T.B;
+            long n = f(); long f() { return 1; }               | long n = f(); long f() { return 2; }
+            static final BigDecimal R = BigDecimal.ONE; BigDecimal n = R; | static final BigDecimal R = BigDecimal.TEN; BigDecimal n = R;
+            int other = 3; long n = early;                     | int other = 3; long n = other;
+            """)
+    void aLaterVersionCannotGiveAnotherValueUnlessThatIsMeant(String second, String third) {
+        assertThat(upgrade(second)).isEmpty();
+        assertThat(upgrade(third)).startsWith("app.A.n was added by an upgrade, and its first value has changed");
+        assertThat(upgrade(third + MIGRATION))
+                .startsWith("app.A.n was added by an upgrade, and its first value has changed");
+
+        byte[] meant = Jars.compile(source("int early; " + third + MIGRATION, "", "0"));
+        assertThat(app.upgrade(meant, true)).isEmpty();
+        assertThat(upgrade(third + MIGRATION + " int unrelated;")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int n;                   | long n = 0;
+            long n;                  | BigDecimal n = BigDecimal.ZERO;
+            int n = 7;               | BigDecimal n = new BigDecimal(7);
+            long n = 7;              | Optional<Long> n = Optional.of(7L);
+            Optional<Long> n;        | Optional<Long> n = Optional.empty();
+            Set<Long> n;             | List<Long> n = new ArrayList<>();
+            Map<Long, Long> n;       | Map<Long, Long> n = new HashMap<>();
+            String n;                | String n = null;
+            long n = 2L * early;     | @SavedAs("n") long m = 2L * early;
+            """)
+    void itCanSpellTheSameValueInAnotherWay(String second, String third) {
+        assertThat(upgrade(second)).isEmpty();
+        assertThat(upgrade(third)).isEmpty();
+    }
+
+    @Test
+    void aFieldThatEveryObjectHasCanStartAsAnything() {
+        assertThat(app.upgrade(source("int early = 9;", "", "0"))).isEmpty();
+        Versions migrated = new Versions(source("long n = 1;" + MIGRATION, "", "0"));
+        assertThat(migrated.upgrade(source("long n = 2;" + MIGRATION, "", "0"))).isEmpty();
+    }
+
+    @Test
+    void aFieldThatCameWithAMigrationKeepsItsFirstValueToo() {
+        assertThat(upgrade("long n = 1;" + MIGRATION)).isEmpty();
+        assertThat(upgrade("long n = 2;" + MIGRATION)).contains("its first value has changed");
+    }
+
+    @Test
+    void aLateFieldCannotComeToBeSetByTheConstructor() {
+        assertThat(upgrade("long n;")).isEmpty();
+        assertThat(upgrade("long n; A() {} A(long given) { n = given; }"))
+                .startsWith("app.A.n was added by an upgrade, and now only the constructor can set it");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Optional<Long> n = Optional.of(100L); A(boolean vip) { if (vip) n = Optional.empty(); } | false | Optional[100]
+            long n = 100; A(boolean vip) { if (vip) n = 900; }                                      | true  | 100
+            long n = 100; A(boolean vip) { n = 900; } A() {}                                        | true  | 100
+            String n; A(String given) { n = given; n = n.trim(); }                                  | true  | null
+            """)
+    void anInitializerRunsThoughAConstructorCouldGoOnToChangeItsField(String members, boolean migrates, String first) {
+        assertThat(upgrade(members + (migrates ? MIGRATION : ""), "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo(first);
+    }
+
+    @Test
+    void aRecordThatTheConstructorCouldFillIsRefused() {
+        String book = "record Book(List<String> owners) {} Book book = new Book(new ArrayList<>());";
+        assertThat(upgrade(book + " A(String owner) { book.owners().add(owner); }"))
+                .startsWith("app.A.book is new, and the constructor sets or fills it");
+        assertThat(upgrade(book + " record Fee(long n) {} Fee fee = new Fee(5); A() { early = (int) fee.n(); }"))
+                .isEmpty();
+    }
+
+    private String upgrade(String members) {
+        return upgrade(members, "0");
+    }
+
+    private String upgrade(String members, String shown) {
+        return String.join("\n", app.upgrade(source("int early; " + members, "", shown)));
+    }
+}
