@@ -12,6 +12,6 @@ Both skipped to the same term and led it, so their different entries matched by 
 
 Overriding only one side would be safe too, but it would guess which disk is current while both can still be asked.
 
-**Cost.** An override takes up to two seconds longer while a holder is silent. A cut in the last seconds before the command may not show in time.
+**Cost.** An override takes up to two seconds longer while a holder is silent. A cut in the last seconds before the command needs [one more rule](bug-a-recent-cut-split-a-kernel.md).
 
 **Tests.** `OverrideTest` and `SurvivorsTest`.

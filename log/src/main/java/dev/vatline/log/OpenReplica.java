@@ -194,6 +194,11 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void setPresent(Set<Integer> members) {
+        context.wishes().setPresent(members);
+    }
+
+    @Override
     public boolean overrideGate() {
         if (phase instanceof Waiting waiting && !waiting.isBeyondRepair()) {
             LOGGER.warn(

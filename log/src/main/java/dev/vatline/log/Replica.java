@@ -159,6 +159,9 @@ public interface Replica {
         return Pledge.isOverrideBetween(earlier, later);
     }
 
+    /** Names the members that an operator has just reached. An override lapses if one of them votes and does not answer. */
+    void setPresent(Set<Integer> members);
+
     /**
      * Stops waiting at the gate, and goes on with what the members that answer still have. <b>Commits are lost</b> if
      * they were only on the members that do not answer and on a disk that has lost them.

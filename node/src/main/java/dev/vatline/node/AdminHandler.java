@@ -109,7 +109,8 @@ final class AdminHandler {
                         "it has settled or moved on since it was looked at",
                         reply);
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
-            case AdminRequest.OverrideGate(int group) -> overrideGate(group, who, reply);
+            case AdminRequest.OverrideGate(int group, List<Integer> present) ->
+                overrideGate(group, present, who, reply);
             case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, who, reply);
         }
     }
@@ -178,7 +179,7 @@ final class AdminHandler {
         });
     }
 
-    private void overrideGate(int group, String who, Consumer<AdminReply> reply) {
+    private void overrideGate(int group, List<Integer> present, String who, Consumer<AdminReply> reply) {
         NodeLoop shard = shards.of(group);
         long nowMillis = shards.first().loop.wallMillis();
         overrides.around(
@@ -186,7 +187,7 @@ final class AdminHandler {
                         nowMillis, who, "override", Charter.show(group), "on " + self.name(), AuditEntry.STARTED),
                 then -> shard.loop.execute(() -> {
                     ReplicaHost host = shard.replicas.get(group);
-                    then.accept(host != null && host.overrideGate());
+                    then.accept(host != null && host.overrideGate(present));
                 }),
                 isDone -> reply.accept(
                         isDone

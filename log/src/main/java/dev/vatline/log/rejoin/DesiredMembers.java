@@ -9,6 +9,7 @@ public final class DesiredMembers {
     private List<Integer> members = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
+    private Set<Integer> present = Set.of();
     private List<String> regions = List.of();
     private int preferredLeader = Replica.NOBODY;
     private long mapVersion;
@@ -49,6 +50,14 @@ public final class DesiredMembers {
 
     public void setRemoved(Set<Integer> members) {
         removed = Set.copyOf(members);
+    }
+
+    Set<Integer> present() {
+        return present;
+    }
+
+    public void setPresent(Set<Integer> members) {
+        present = Set.copyOf(members);
     }
 
     public void setRegions(List<String> regions) {

@@ -49,6 +49,9 @@ public final class RollCall {
     public void tick(Supplier<RejoinCheck> newCheck) {
         if (asking != null && ticks >= ROUND_TICKS) {
             finished = asking.answers();
+            if (isCutOffFromAVoter(finished)) {
+                floor.endOverride();
+            }
             if (floor.isOverridden()) {
                 floor.settleFor(asking);
             } else {
@@ -116,6 +119,12 @@ public final class RollCall {
     public boolean canGoOnAlone(List<Integer> some, Members members) {
         return members.isMajority(some::contains)
                 && (desired.spanRegions(some) || !desired.spanRegions(members.voters()));
+    }
+
+    /** One that answered the operator has been overridden too, and would go on as well. */
+    private boolean isCutOffFromAVoter(Answers answers) {
+        Answer own = answers.of(self);
+        return own != null && absent(own.members()).stream().anyMatch(desired.present()::contains);
     }
 
     private boolean hasBestLog(Answers answers) {

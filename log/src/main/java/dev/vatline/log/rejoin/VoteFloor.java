@@ -62,6 +62,10 @@ public final class VoteFloor {
     }
 
     public void heardOfLeader() {
+        endOverride();
+    }
+
+    void endOverride() {
         overrideTicksLeft = 0;
     }
 

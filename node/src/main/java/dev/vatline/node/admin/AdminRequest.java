@@ -48,8 +48,16 @@ public sealed interface AdminRequest {
         }
     }
 
-    /** Lets the replicas of a group that wait at the gate go on without the members that do not answer. */
-    record OverrideGate(int group) implements Change {}
+    /**
+     * Lets the replicas of a group that wait at the gate go on without the members that do not answer.
+     *
+     * @param present those that are not gone, which the operator's node finds out
+     */
+    record OverrideGate(int group, List<Integer> present) implements Change {
+        public OverrideGate(int group) {
+            this(group, List.of());
+        }
+    }
 
     record Amend(Amendment amendment) implements AdminRequest {}
 
@@ -124,7 +132,8 @@ public sealed interface AdminRequest {
             case KeepEntry keep -> Records.write(keep, out.tag(105));
             case ReadEntries read -> Records.write(read, out.tag(106));
             case Decide decide -> Records.write(decide, out.tag(2));
-            case OverrideGate(int group) -> out.tag(4).number(group);
+            case OverrideGate(int group, List<Integer> present) ->
+                out.tag(4).number(group).list(present, (node, to) -> to.number(node));
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
             case Propose(long version, Amendment amendment) ->
                 amendment.write(out.tag(16).number(version));
@@ -162,7 +171,7 @@ public sealed interface AdminRequest {
             return switch (tag) {
                 case 0 -> new Status();
                 case 2 -> Records.read(Decide.class, in);
-                case 4 -> new OverrideGate(in.count());
+                case 4 -> new OverrideGate(in.count(), in.list(Decoder::count));
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();
                 case 16 -> new Propose(in.number(), Amendment.read(in));

@@ -83,7 +83,7 @@ public final class AdminRouter {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
-            case AdminRequest.OverrideGate order -> override(order, who, reply);
+            case AdminRequest.OverrideGate order -> override(order.group(), who, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
                 askGroup(
@@ -150,17 +150,16 @@ public final class AdminRouter {
         }
     }
 
-    private void override(AdminRequest.OverrideGate order, String who, Consumer<AdminReply> reply) {
-        int group = order.group();
+    private void override(int group, String who, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
-        ask(
-                new AdminRequest.Status(),
-                seat == null ? List.of() : seat.holders(),
-                this::reports,
-                status -> OverrideCheck.objection(group, ((AdminReply.Reports) status).nodes(), self::nameOf)
-                        .ifPresentOrElse(
-                                objection -> reply.accept(new AdminReply.Refused(objection)),
-                                () -> askGroup(new Signed(who, order), group, reply)));
+        ask(new AdminRequest.Status(), seat == null ? List.of() : seat.holders(), this::reports, status -> {
+            List<NodeReport> nodes = ((AdminReply.Reports) status).nodes();
+            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
+            OverrideCheck.objection(group, nodes, self::nameOf)
+                    .ifPresentOrElse(
+                            objection -> reply.accept(new AdminReply.Refused(objection)),
+                            () -> askGroup(new Signed(who, order), group, reply));
+        });
     }
 
     private List<Integer> everyone() {

@@ -1,9 +1,11 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
@@ -12,7 +14,18 @@ import java.util.function.IntFunction;
  * then only a link is cut, and both sides would go on.
  */
 final class OverrideCheck {
+    private static final Set<Role> RUNNING = Set.of(Role.WAITING, Role.CATCHING_UP, Role.FOLLOWER, Role.LEADER);
+
     private OverrideCheck() {}
+
+    /** The nodes whose replica could go on under an override. A cut between them may be too recent for them to have noticed. */
+    static List<Integer> present(int group, List<NodeReport> nodes) {
+        return nodes.stream()
+                .filter(node -> node.replicas().stream()
+                        .anyMatch(replica -> replica.group() == group && RUNNING.contains(replica.role())))
+                .map(NodeReport::node)
+                .toList();
+    }
 
     /** Why a group must not be overridden, by what its nodes have just said of themselves. */
     static Optional<String> objection(int group, List<NodeReport> nodes, IntFunction<String> nameOf) {

@@ -224,7 +224,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
     }
 
-    public boolean overrideGate() {
+    /** Goes on without the members that do not answer, unless they are {@code present}. Returns whether it was waiting. */
+    public boolean overrideGate(List<Integer> present) {
+        replica.setPresent(Set.copyOf(present));
         int termBefore = replica.term();
         if (history.mayBeOverridden() || HistoryCheck.isWait(problem)) {
             history.override(termBefore);

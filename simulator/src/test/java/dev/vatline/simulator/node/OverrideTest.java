@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The manual sends an operator to `vatline override` in each of these cases. An intact replica has every commit. */
 class OverrideTest {
@@ -57,15 +59,7 @@ class OverrideTest {
     /** The operator's node reaches both, so one command would let each go on alone. */
     @Test
     void itIsRefusedWhileTheLastTwoVotersAreOnlyCutOffFromEachOther() {
-        start(World.plan().start());
-        List<SimulatedNode> holders = world.map().kernel(0).replicas().stream()
-                .map(world.nodes()::get)
-                .toList();
-        holders.get(2).destroy();
-        world.run(Duration.ofSeconds(6));
-        world.network()
-                .partition(
-                        List.of(holders.get(0).host()), List.of(holders.get(1).host()));
+        List<SimulatedNode> holders = cutBetweenTheLastTwoVoters();
         world.run(Duration.ofSeconds(15));
 
         AdminReply reply = new Operator(world, "south").ask(new AdminRequest.OverrideGate(0));
@@ -78,6 +72,36 @@ class OverrideTest {
 
         holders.get(1).crash();
         assertOverrideResumesService();
+    }
+
+    /** The command takes two seconds, in which the replicas notice the cut. */
+    @ParameterizedTest(name = "{0} ms")
+    @ValueSource(ints = {1_500, 2_000, 2_500, 3_000, 3_500})
+    void norDoesItSplitThemIfTheCutIsTooRecentToShow(int cutMillis) {
+        List<SimulatedNode> holders = cutBetweenTheLastTwoVoters();
+        world.run(Duration.ofMillis(cutMillis));
+
+        new Operator(world, "south").ask(new AdminRequest.OverrideGate(0));
+        world.run(Duration.ofSeconds(10));
+        assertThat(holders.subList(0, 2))
+                .noneMatch(node ->
+                        node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
+
+        holders.get(1).crash();
+        assertOverrideResumesService();
+    }
+
+    private List<SimulatedNode> cutBetweenTheLastTwoVoters() {
+        start(World.plan().start());
+        List<SimulatedNode> holders = world.map().kernel(0).replicas().stream()
+                .map(world.nodes()::get)
+                .toList();
+        holders.get(2).destroy();
+        world.run(Duration.ofSeconds(6));
+        world.network()
+                .partition(
+                        List.of(holders.get(0).host()), List.of(holders.get(1).host()));
+        return holders;
     }
 
     private void start(World started) {
