@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Recorder, range, session } from "./cluster.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, failure, openSocket, Recorder, range, session } from "./cluster.js";
 
 /** @typedef {import("./cluster.js").Stub} Stub */
 
@@ -44,4 +45,43 @@ async function play(vats, seed) {
 test("random programs see their calls in order", async (t) => {
   const vats = session(t);
   await Promise.all(range(200).map((seed) => play(vats, seed)));
+});
+
+test("a call on a field of a result goes before the calls of those who are passed the result", async (t) => {
+  const vats = session(t);
+  const [play, other] = [await vats.lookup("play-0").fresh(), await vats.lookup("play-0").fresh()];
+  for (const isSettled of [false, true]) {
+    const [account, gate] = [await play.fresh(), await play.fresh()];
+    const pair = isSettled ? play.echo([account]) : gate.held();
+    await play.name();
+    const opened = pair[0].add(isSettled ? gate.held() : "open");
+    const deposited = other.tellFirst(vats.promise(pair), "deposit");
+    await play.name();
+    gate.settle(isSettled ? "open" : [account]);
+    await Promise.all([opened, deposited]);
+    assert.deepEqual([...(await account.items())], ["open", "deposit"]);
+  }
+});
+
+test("no call runs after one that the end of its socket has failed", async (t) => {
+  const reader = await session(t).lookup("play-0");
+  const socket = openSocket();
+  const vats = connect(socket);
+  const play = await vats.lookup("play-0");
+  const [account, gate] = [await play.fresh(), await play.fresh()];
+  play.put("ending", { account, gate, approver: new Recorder() });
+  account.add("one");
+  account.add(gate.tell(vats.promise(gate.held()), "two"));
+  account.add("three");
+  await play.name();
+  await new Promise((resolve) => {
+    socket.addEventListener("close", resolve);
+    socket.close();
+  });
+
+  const kept = await reader.get("ending");
+  await kept.gate.settle(kept.approver);
+  await failure(kept.approver.add("again"));
+  await sleep(500);
+  assert.deepEqual([...(await kept.account.items())], ["one"]);
 });

@@ -26,6 +26,7 @@ final class Binder {
     private final UnsavedRequests outbox;
     private final WorkQueue intake;
     private final RefusedRequests refusals;
+    private final LastingIdentities identities = new LastingIdentities();
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
@@ -61,6 +62,14 @@ final class Binder {
         }
         missing.clear();
         return bound;
+    }
+
+    private boolean hasNames(int count) {
+        if (!leases.has(count)) {
+            askForNames();
+            return false;
+        }
+        return true;
     }
 
     /** A session starts with a short lease, and an empty request gets it a full one. Later ones come unasked. */
@@ -102,13 +111,15 @@ final class Binder {
         if (!missing.isEmpty() && probe()) {
             return false;
         }
-        Draft.Step first = draft.steps.getFirst();
-        if (!leases.has(draft.steps.size() + (first instanceof Draft.MakePromise ? 1 : 0) + 2L * missing.size())) {
-            askForNames();
-            return false;
-        }
+        // One at a time, since more names are lent only as these are used.
         for (Held held : missing) {
+            if (!hasNames(2)) {
+                return false;
+            }
             remake(held);
+        }
+        if (!hasNames(draft.steps.size() + (draft.steps.getFirst() instanceof Draft.MakePromise ? 1 : 0))) {
+            return false;
         }
         List<Act> acts = new ArrayList<>(draft.steps.size() + 1);
         for (Draft.Step step : draft.steps) {
@@ -125,7 +136,7 @@ final class Binder {
                 once == null
                         ? null
                         : new FromClient.Once(
-                                once.key(), once.result().claim.kernelName, Fingerprinter.of(draft, once.result())),
+                                once.key(), once.result().claim.kernelName, Fingerprinter.of(draft, once.result(), identities)),
                 draft.trace,
                 bytes,
                 new UnsavedRequests.Fate() {

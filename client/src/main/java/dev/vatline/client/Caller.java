@@ -28,7 +28,19 @@ final class Caller {
     /** Whether one of those had no result to fail. */
     boolean hasLostSend;
 
+    /** How many sends the client had lost when this thread first used it, or last asked. The loop owns this. */
+    long lostSendsBefore;
+
     private Map<Long, Held> mentioned = new HashMap<>();
+
+    /** One that is no thread of the program's, and hears of no other's refusals. */
+    Caller() {
+        this(Long.MAX_VALUE);
+    }
+
+    Caller(long lostSendsBefore) {
+        this.lostSendsBefore = lostSendsBefore;
+    }
 
     /** Keeps a handle reachable until the value that is being written is in a request. */
     void mention(Held held) {

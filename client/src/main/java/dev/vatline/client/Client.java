@@ -146,7 +146,8 @@ public final class Client implements Directory, AutoCloseable {
 
     /**
      * Completes when everything sent so far is saved, and so will run whatever happens to this process. It fails if the
-     * session ends first, or if a request that this thread made since it last asked was refused.
+     * session ends first, or if a request that this thread made since it last asked was refused. It also fails once, with
+     * {@code NotSaved}, for another thread's refused send with no result, unless that thread has been told.
      */
     public CompletableFuture<Void> saved() {
         CompletableFuture<Void> saved = waits.whenSaved();

@@ -24,9 +24,10 @@ final class ClientScope implements Scope {
     private final Environment.Threads threads;
 
     @SuppressWarnings("ThreadLocalUsage") // A thread can be in a block of one client while it calls another.
-    private final ThreadLocal<Caller> callers = ThreadLocal.withInitial(Caller::new);
+    private final ThreadLocal<Caller> callers;
 
-    ClientScope(WorkQueue intake, Environment.Threads threads, RandomGenerator random) {
+    ClientScope(WorkQueue intake, Environment.Threads threads, RandomGenerator random, RefusedRequests refusals) {
+        callers = ThreadLocal.withInitial(refusals::newCaller);
         this.intake = intake;
         this.threads = threads;
         holdings = new Holdings(this, threads.collects(), random);

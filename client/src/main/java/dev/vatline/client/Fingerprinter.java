@@ -18,20 +18,29 @@ final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
 
-    private final Map<Held, Integer> stepsByResult = new HashMap<>();
+    private final Map<Held, Integer> stepsByResult;
+    private final LastingIdentities identities;
     private final List<Fingerprint.Mention> mentions = new ArrayList<>();
+    private final List<Fingerprint.Group> groups = new ArrayList<>();
     private long sum;
     private long own;
 
-    private Fingerprinter() {}
+    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities) {
+        this.identities = identities;
+        this.stepsByResult = stepsByResult;
+    }
 
-    static Fingerprint of(Draft draft, Held result) {
-        var print = new Fingerprinter();
-        for (int index = 0; index < draft.steps.size(); index++) {
-            print.add(index, draft.steps.get(index));
+    static Fingerprint of(Draft draft, Held result, LastingIdentities identities) {
+        var print = new Fingerprinter(new HashMap<>(), identities);
+        int index = 0;
+        for (Draft.Step step : draft.steps) {
+            // Only timing decides whether a stage completes inside the block.
+            if (!(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage)) {
+                print.add(index++, step);
+            }
         }
         print.add(mix(-1, 0), result);
-        return new Fingerprint(print.sum, print.own, print.mentions);
+        return new Fingerprint(print.sum, print.own, print.mentions, print.groups);
     }
 
     private void add(int index, Draft.Step step) {
@@ -60,7 +69,18 @@ final class Fingerprinter {
 
     private void add(long place, ValueHash hash, List<Held> references) {
         sum += Fingerprint.term(place, hash.hash());
-        hash.places().forEach(inner -> add(mix(place, inner.path()), references.get(inner.reference())));
+        hash.places().forEach(inner -> add(mix(place, inner.path()), inner, references));
+    }
+
+    private void add(long place, ValueHash.Place found, List<Held> references) {
+        if (found.group().isEmpty()) {
+            add(place, references.get(found.reference()));
+            return;
+        }
+        var item = new Fingerprinter(stepsByResult, identities);
+        found.group().forEach(inner -> item.add(inner.path(), inner, references));
+        groups.add(new Fingerprint.Group(place, new Fingerprint(item.sum, 0, item.mentions, item.groups)));
+        own += Fingerprint.term(place, item.own);
     }
 
     private void add(long place, Held held) {
@@ -71,7 +91,7 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, HOST);
         } else if (held.export == null ? held.isOwn : !held.export.isPublished()) {
             sum += Fingerprint.term(place, OWN);
-            own += Fingerprint.term(place, held.name());
+            own += Fingerprint.term(place, identities.of(held));
         } else {
             mentions.add(new Fingerprint.Mention(place, held.claim.kernelName));
         }

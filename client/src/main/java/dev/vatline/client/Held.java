@@ -70,6 +70,9 @@ final class Held implements NameHandle {
     /** Whether it is a promise or a resolver that the program made itself. */
     boolean isOwn;
 
+    /** Whether it is the resolver that a completion stage decides, whenever that completes. */
+    boolean isOfStage;
+
     /** Whether it is a promise of room to send. */
     boolean isRoom;
 

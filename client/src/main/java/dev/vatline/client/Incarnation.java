@@ -70,7 +70,7 @@ final class Incarnation implements Line.Owner {
         this.options = options;
         this.environment = environment;
         WorkQueue intake = new WorkQueue(options.unsavedBytes(), () -> onLoop(this::pump));
-        scope = new ClientScope(intake, environment.threads(), environment.random());
+        scope = new ClientScope(intake, environment.threads(), environment.random(), refusals);
         deliveries = new Deliveries(scope, environment.threads().objects());
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals);
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));

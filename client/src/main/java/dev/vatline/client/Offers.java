@@ -67,6 +67,7 @@ final class Offers {
         CompletableFuture<Void> decided = new CompletableFuture<>();
         scope.own(Objects.requireNonNull(References.handleOf(deferred.promise()))).decided = decided;
         Held resolver = scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())));
+        resolver.isOfStage = true;
         Runnable finish = () -> {
             scope.intake.submit(new Work.Release(resolver));
             decided.complete(null);
@@ -78,11 +79,11 @@ final class Offers {
                 finish.run();
                 return;
             }
-            // The decision has become a step of the block in which the stage completed, and that may yet throw.
+            // The decision has become a step of the block in which the stage completed, and that may yet throw or be a repeat.
             int index = block.steps.size() - 1;
             Draft.Step decision = block.steps.get(index);
             block.runAfterBlock(() -> {
-                if (index >= block.steps.size() || !decision.equals(block.steps.get(index))) {
+                if (block.once != null || index >= block.steps.size() || !decision.equals(block.steps.get(index))) {
                     decide(deferred.resolver(), value, error);
                 }
                 finish.run();

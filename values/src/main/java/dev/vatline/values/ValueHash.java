@@ -15,8 +15,24 @@ import java.util.Map;
  * does not count. References all hash alike, and their places are given apart.
  */
 public final class ValueHash {
-    /** A reference, by its index in the value's table, and a hash of the way to it. */
-    public record Place(int reference, long path) {}
+    /**
+     * A reference, by its index in the value's table, and a hash of the way to it.
+     *
+     * @param group if not empty, it stands for no one reference but for these, which go together in one item of a set
+     */
+    public record Place(int reference, long path, List<Place> group) {
+        private Place further(long step) {
+            return new Place(reference, mix(path, step), group);
+        }
+
+        private Place among(List<Integer> references) {
+            return group.isEmpty()
+                    ? new Place(references.get(reference), path, group)
+                    : new Place(reference, path, group.stream().map(inner -> inner.among(references)).toList());
+        }
+    }
+
+    private record Item(long hash, List<Place> places) {}
 
     private static final long CONSTRUCTION = mix(5, Fingerprint.hash("construction".getBytes(UTF_8)));
 
@@ -54,7 +70,7 @@ public final class ValueHash {
             case TEXT -> mix(5, Fingerprint.hash(in.bytes()));
             case BYTES -> mix(6, Fingerprint.hash(in.bytes()));
             case REFERENCE -> {
-                places.add(new Place((int) in.longValue(), 1));
+                places.add(new Place((int) in.longValue(), 1, List.of()));
                 yield mix(7, 0);
             }
             case LIST -> mix(8, in.isUnordered() ? set() : list());
@@ -91,7 +107,7 @@ public final class ValueHash {
             references.add((int) in.longValue());
         }
         in.next();
-        inner.places.forEach(place -> places.add(new Place(references.get(place.reference), place.path)));
+        inner.places.forEach(place -> places.add(place.among(references)));
         return inner.hash;
     }
 
@@ -102,20 +118,35 @@ public final class ValueHash {
         return part;
     }
 
-    /** Items that differ only in one reference may swap places. With more in each, that would hide which go together. */
+    /** Items that differ only in their references share a place. Where each has several, a group shows which go together. */
     private long set() {
         long sum = 0;
-        Map<Long, Integer> seen = new HashMap<>();
+        List<Item> items = new ArrayList<>();
+        Map<Long, Integer> counts = new HashMap<>();
         while (in.next() != ItemKind.END) {
             int from = places.size();
             long item = item(in.token());
             sum += item;
-            extend(from, places.size() - from > 1 ? mix(item, seen.merge(item, 1, Integer::sum)) : item);
+            List<Place> inside = places.subList(from, places.size());
+            if (inside.size() > 1) {
+                items.add(new Item(item, List.copyOf(inside)));
+                counts.merge(item, 1, Integer::sum);
+                inside.clear();
+            } else {
+                extend(from, item);
+            }
+        }
+        for (Item item : items) {
+            if (counts.getOrDefault(item.hash, 0) > 1) {
+                places.add(new Place(-1, item.hash, item.places));
+            } else {
+                item.places.forEach(place -> places.add(place.further(mix(item.hash, 1))));
+            }
         }
         return sum;
     }
 
     private void extend(int from, long step) {
-        places.subList(from, places.size()).replaceAll(place -> new Place(place.reference, mix(place.path, step)));
+        places.subList(from, places.size()).replaceAll(place -> place.further(step));
     }
 }

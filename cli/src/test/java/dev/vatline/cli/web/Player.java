@@ -143,6 +143,16 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Integer> tellFirst(Promise<List<Playground>> others, Object item) {
+        return after(others).tellKnownFirst(others, item);
+    }
+
+    @Override
+    public Promise<Integer> tellKnownFirst(Promise<List<Playground>> others, Object item) {
+        return others.get().getFirst().add(item);
+    }
+
+    @Override
     public void tellHeldThen(Playground other, Object item) {
         other.add(held());
         other.add(item);

@@ -1,7 +1,10 @@
 package dev.vatline.cli.web;
 
 import dev.vatline.api.Promise;
+import java.util.List;
 
 interface PlayerSteps {
     Promise<Long> doubled(Promise<Long> number);
+
+    Promise<Integer> tellKnownFirst(Promise<List<Playground>> others, Object item);
 }

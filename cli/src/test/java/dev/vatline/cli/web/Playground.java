@@ -57,6 +57,8 @@ interface Playground extends Remote {
 
     Promise<Integer> tell(Playground other, Object item);
 
+    Promise<Integer> tellFirst(Promise<List<Playground>> others, Object item);
+
     /** Adds {@link #held} to the other, and then an item. */
     void tellHeldThen(Playground other, Object item);
 

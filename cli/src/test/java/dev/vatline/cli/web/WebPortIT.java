@@ -11,6 +11,7 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -180,6 +181,29 @@ class WebPortIT {
         assertThat(post(node(2), null, call.replace('\'', '"').formatted(reference))
                         .join())
                 .isEqualTo("200 {\"result\":1}");
+    }
+
+    /** It is read at 128 KiB a second for longer than a silent caller is given, and then the rest is read at once. */
+    @Test
+    @Timeout(600)
+    void aLargeAnswerIsNotCutOffWhileItIsBeingRead() throws Exception {
+        String body = "{\"vat\": \"play-0\", \"method\": \"bytes\", \"arguments\": [15000000]}";
+        Address address = node(0).webAddress();
+        try (Socket socket = tls.getSocketFactory().createSocket()) {
+            socket.setReceiveBufferSize(64 << 10);
+            socket.connect(new InetSocketAddress(address.host(), address.port()));
+            String request = "POST /call HTTP/1.1\r\nAuthorization: Bearer %s\r\nIdempotency-Key: slow\r\n"
+                    + "Connection: close\r\nContent-Length: %d\r\n\r\n%s";
+            socket.getOutputStream()
+                    .write(request.formatted(cluster.operatorOptions().token(), body.length(), body).getBytes(UTF_8));
+            InputStream answer = socket.getInputStream();
+            for (int second = 0; second < 65; second++) {
+                answer.skipNBytes(128 << 10);
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+
+            assertThat(new String(answer.readAllBytes(), UTF_8).endsWith("}\n")).isTrue();
+        }
     }
 
     @Test

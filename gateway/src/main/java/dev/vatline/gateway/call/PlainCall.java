@@ -39,8 +39,11 @@ import org.jspecify.annotations.Nullable;
 public final class PlainCall {
     private static final int KEY_CHARS = KeyedCalls.KEY_CHARS;
 
-    /** What a host says of the request itself. Its other failures, such as a lost shard's, also come as thrown. */
-    private static final Set<String> REFUSALS = Set.of("KeyReused", "NotAllowed", "BadName", "Refusal", "TooLarge");
+    /**
+     * What a host says of the request itself. Its other failures also come as thrown: a lost shard's, or that of an earlier
+     * attempt's result that has grown too large to send.
+     */
+    private static final Set<String> REFUSALS = Set.of("KeyReused", "NotAllowed", "BadName", "Refusal");
 
     private static final String ORIGIN = "gateway";
     private static final int MOST_HOPS = 1000;
@@ -55,8 +58,10 @@ public final class PlainCall {
     private final Relay relay;
     private final Body body;
     private final @Nullable Trace trace;
+    private final @Nullable String key;
 
-    private PlainCall(Request request, WebSessions sessions) {
+    private PlainCall(Request request, WebSessions sessions, @Nullable String key) {
+        this.key = key;
         body = request.body();
         trace = Relay.trace(request.header("traceparent"));
         call = new SharedCall(request, sessions);
@@ -66,27 +71,28 @@ public final class PlainCall {
     public static void addRoutes(WebRoutes routes, WebSessions sessions) {
         WebRoutes.Handler unkeyed = new ResendGuard(
                 sessions,
-                request -> new PlainCall(request, sessions).start(null),
+                request -> new PlainCall(request, sessions, null).start(),
                 (_, why) -> show(why).now());
         routes.sharedPost("/call", Limits.VALUE_BYTES, request -> {
             String key = key(request);
-            return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions).start(key);
+            return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions, key).start();
         });
     }
 
-    private CompletionStage<HttpReply> start(@Nullable String key) {
+    private CompletionStage<HttpReply> start() {
         call.giveWayWith(Rejection::overloaded);
         call.whenThereIsRoom(() -> {
             // Parsed, it can be fifty times as large, so nothing waits in that form.
             Order order = order(read(body.bytes()));
             body.release();
             try {
-                if (key == null) {
+                String once = key;
+                if (once == null) {
                     List<Promise<?>> ends = together(() -> send(order));
                     ends.stream().distinct().forEach(call::hold);
                     answer(new Chain(ends.getFirst(), ends.getLast()));
                 } else {
-                    Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(key, order)));
+                    Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(once, order)));
                     call.whenSettled(keyed, () -> answer(keyed));
                 }
             } catch (IllegalArgumentException refusal) {
@@ -112,7 +118,7 @@ public final class PlainCall {
     }
 
     /** The fingerprint is of what the request means, so a retry may differ in its spaces and in the order of its keys. */
-    private Promise<FrontDesk.Keyed> sendOnce(String key, Order order) {
+    private Promise<FrontDesk.Keyed> sendOnce(String once, Order order) {
         List<Packed> messages = new ArrayList<>();
         List<Object> meaning = new ArrayList<>(List.of(order.vat));
         for (Hop hop : order.hops) {
@@ -123,7 +129,7 @@ public final class PlainCall {
         // Format 1 saved only the second.
         String fingerprint =
                 Tokens.digest(JsonValues.writeSorted(meaning)) + " " + Tokens.digest(JsonValues.write(meaning));
-        return relay.frontDesk().callOnce(key, fingerprint, order.vat, messages);
+        return relay.frontDesk().callOnce(once, fingerprint, order.vat, messages);
     }
 
     private void answer(Promise<FrontDesk.Keyed> keyed) {
@@ -140,7 +146,7 @@ public final class PlainCall {
     static HttpReply showKeyFailure(Failure failure) {
         Failure shown = Chain.with(REFUSALS.contains(failure.type()) ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
         // A 502 would invite retries, one of which would run once the key is no longer refused.
-        return failure.type().equals("KeyLost") ? show(410, shown) : show(shown);
+        return Set.of("KeyLost", "NoLongerAllowed").contains(failure.type()) ? show(410, shown) : show(shown);
     }
 
     private void answer(Chain chain) {
@@ -159,6 +165,9 @@ public final class PlainCall {
                 call.whenSettled(call.hold(kept), () -> give(reply));
             }
         } catch (Failure failure) {
+            if (key != null) {
+                relay.frontDesk().failureShown(key);
+            }
             call.reply().complete(show(failure));
         }
     }

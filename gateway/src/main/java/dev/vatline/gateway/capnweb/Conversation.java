@@ -103,6 +103,7 @@ final class Conversation {
     /** Nothing more reaches the other side, but its calls still go on. */
     void mute() {
         outlet.close();
+        dispatcher.stopAtFirstRefusal();
     }
 
     void abort(Failure reason) {

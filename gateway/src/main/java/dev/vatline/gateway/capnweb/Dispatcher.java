@@ -8,13 +8,17 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,10 @@ final class Dispatcher {
         Object values;
 
         Set<NameHandle> passed = Set.of();
+
+        /** The promises that its target is a field of, while that is not known. */
+        List<NameHandle> holders = List.of();
+
         boolean hasTarget;
         boolean hasValues;
         boolean awaitsTarget;
@@ -70,6 +78,8 @@ final class Dispatcher {
     private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
     private long waitingBytes;
     private boolean isScheduled;
+    private boolean stopsAtRefusal;
+    private boolean hasStopped;
 
     /** @param changed hears that waiting calls have gone */
     Dispatcher(Relay relay, Loop loop, ConversationSlots slots, CallerMemory.Share share, Runnable changed) {
@@ -98,6 +108,14 @@ final class Dispatcher {
         } else {
             barriers.computeIfAbsent(waiting.getLast(), _ -> new ArrayList<>()).add(task);
         }
+    }
+
+    /**
+     * For when the other side has gone. That can itself fail a call's argument, and what has run must stay a prefix of the
+     * calls on each reference.
+     */
+    void stopAtFirstRefusal() {
+        stopsAtRefusal = true;
     }
 
     boolean isFull() {
@@ -146,6 +164,7 @@ final class Dispatcher {
                 }
             } else {
                 lastKept = step;
+                blocked.addAll(step.holders);
                 NameHandle target = References.handleOf(step.target);
                 if (target != null) {
                     blocked.add(resolved(target));
@@ -163,6 +182,9 @@ final class Dispatcher {
     /** Returns whether the step is over. */
     private boolean attempt(Step step, Set<NameHandle> blocked) {
         try {
+            if (hasStopped && step.targetPath != null) {
+                throw Problems.notRun("SessionEnded", "the JavaScript session has ended");
+            }
             evaluate(step);
             if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
                 // The values of many waiting calls can each unfold from one large slot.
@@ -171,6 +193,7 @@ final class Dispatcher {
             }
             step.action.run(step.target, step.values == null ? valuesOf(step.arguments) : step.values);
         } catch (RuntimeException failure) {
+            hasStopped |= stopsAtRefusal && step.targetPath != null;
             step.action.refuse(Problems.notShown(failure));
         }
         slots.letGo(step.arguments.mentioned());
@@ -183,6 +206,7 @@ final class Dispatcher {
             var evaluation = new Evaluation(relay, true);
             step.target = evaluation.target(Objects.requireNonNull(step.targetPath));
             step.hasTarget = evaluation.isComplete();
+            step.holders = evaluation.awaitedPromises();
             if (!step.hasTarget && !step.awaitsTarget) {
                 step.awaitsTarget = true;
                 evaluation.whenWorthRepeating(() -> {
@@ -214,7 +238,27 @@ final class Dispatcher {
     private boolean isBehind(Step step, Set<NameHandle> blocked) {
         NameHandle target = References.handleOf(step.target);
         return (target != null && blocked.contains(resolved(target)))
-                || step.passed.stream().anyMatch(passed -> blocked.contains(resolved(passed)));
+                || leadsTo(step.passed, blocked);
+    }
+
+    /** To pass a settled promise is to pass every reference in its value. */
+    private boolean leadsTo(Set<NameHandle> passed, Set<NameHandle> blocked) {
+        Scope scope = relay.scope();
+        Set<NameHandle> seen = new HashSet<>(passed);
+        Queue<NameHandle> next = new ArrayDeque<>(passed);
+        while (!next.isEmpty()) {
+            NameHandle handle = resolved(next.remove());
+            if (blocked.contains(handle)) {
+                return true;
+            }
+            if (scope.outcome(handle) instanceof Outcome.Data(Value value)) {
+                Arrays.stream(value.references())
+                        .mapToObj(scope::handle)
+                        .filter(seen::add)
+                        .forEach(next::add);
+            }
+        }
+        return false;
     }
 
     /** JavaScript may know a promise and its object under two ids. */

@@ -101,6 +101,14 @@ final class Evaluation {
         return references;
     }
 
+    /** The promises whose values it lacks. */
+    List<NameHandle> awaitedPromises() {
+        return waits.keySet().stream()
+                .filter(NameHandle.class::isInstance)
+                .map(NameHandle.class::cast)
+                .toList();
+    }
+
     void whenWorthRepeating(Runnable task) {
         int[] left = {waits.size()};
         waits.values()

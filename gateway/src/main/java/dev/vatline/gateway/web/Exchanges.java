@@ -221,7 +221,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
             case HttpReply.Content content -> {
                 boolean keepsAlive = HttpUtil.isKeepAlive(head);
                 awaitPeer();
-                socket.writeAndFlush(HttpReplies.response(content, isShared, keepsAlive))
+                HttpReplies.send(socket, HttpReplies.response(content, isShared, keepsAlive), this::awaitPeer)
                         .addListener(written -> {
                             answered.complete(null);
                             if (written.isSuccess() && keepsAlive) {

@@ -1,10 +1,15 @@
 package dev.vatline.gateway.web;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -35,6 +40,8 @@ final class HttpReplies {
                     "Access-Control-Allow-Headers",
                     "authorization, content-type, idempotency-key, traceparent, tracestate")
             .with("Access-Control-Max-Age", "86400");
+
+    private static final int PART_BYTES = 64 << 10;
 
     private HttpReplies() {}
 
@@ -92,6 +99,25 @@ final class HttpReplies {
         }
         content.headers().forEach(headers::set);
         return response;
+    }
+
+    /** Sends it in parts, and runs {@code moved} as each but the last is taken. */
+    @SuppressWarnings("FutureReturnValueIgnored") // If a part fails, so does the last.
+    static ChannelFuture send(Channel socket, FullHttpResponse response, Runnable moved) {
+        ByteBuf body = response.content();
+        if (body.readableBytes() <= PART_BYTES) {
+            return socket.writeAndFlush(response);
+        }
+        socket.write(new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+        while (body.readableBytes() > PART_BYTES) {
+            socket.write(new DefaultHttpContent(body.readRetainedSlice(PART_BYTES)))
+                    .addListener(written -> {
+                        if (written.isSuccess()) {
+                            moved.run();
+                        }
+                    });
+        }
+        return socket.writeAndFlush(new DefaultLastHttpContent(body));
     }
 
     static void upgrade(

@@ -15,7 +15,9 @@ class PlainCallTest {
         "Abandoned, 502",
         "Stranded, 502",
         "ConnectionCut, 502",
+        "TooLarge, 502",
         "KeyLost, 410",
+        "NoLongerAllowed, 410",
         "KeyReused, 409",
         "BadName, 422"
     })

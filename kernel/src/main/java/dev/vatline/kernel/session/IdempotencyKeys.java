@@ -15,14 +15,17 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
+import dev.vatline.wire.session.Fingerprint.Group;
 import dev.vatline.wire.session.Fingerprint.Mention;
 import dev.vatline.wire.session.FromClient;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,12 @@ public final class IdempotencyKeys {
     private static final Outcome.Failure REUSED = new Outcome.Failure(
             Outcome.Certainty.NOT_RUN, "KeyReused", "this key was used for a different request", "kernel");
 
-    /** A key's row. Format 1 saved no fingerprint, and such a key answers any request. */
-    record First(long result, long incarnation, @Nullable Fingerprint fingerprint) {}
+    /**
+     * A key's row. Format 1 saved no fingerprint, and such a key answers any request.
+     *
+     * @param knowsGroups false for a fingerprint of format 2, which cannot be compared with one that has groups
+     */
+    record First(long result, long incarnation, @Nullable Fingerprint fingerprint, boolean knowsGroups) {}
 
     private final Store store;
     private final KeyExpiry expiry;
@@ -60,8 +67,20 @@ public final class IdempotencyKeys {
         }
         long result = row.references()[0];
         return row.bytes().length == 0
-                ? new First(result, 0, null)
-                : Decoder.whole(row.bytes(), in -> new First(result, in.number(), Fingerprint.read(in)));
+                ? new First(result, 0, null, false)
+                : Decoder.whole(row.bytes(), in -> readFirst(result, in));
+    }
+
+    private static First readFirst(long result, Decoder in) {
+        long incarnation = in.number();
+        Fingerprint start = Fingerprint.readUngrouped(in);
+        boolean knowsGroups = in.remaining() > 0;
+        return new First(result, incarnation, knowsGroups ? start.readGroups(in) : start, knowsGroups);
+    }
+
+    private static Fingerprint readDifference(Decoder in) {
+        Fingerprint start = Fingerprint.readUngrouped(in);
+        return in.remaining() > 0 ? start.readGroups(in) : start;
     }
 
     /** Objects are folded into the sum, so a key keeps alive only its result and the promises that had not settled. */
@@ -77,15 +96,18 @@ public final class IdempotencyKeys {
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
     Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, First first) {
         expiry.renew(session.id, once.key());
-        Fingerprint earlier = first.fingerprint == null ? once.fingerprint() : first.fingerprint;
+        boolean isComparable = first.knowsGroups || once.fingerprint().groups().isEmpty();
+        Fingerprint earlier = first.fingerprint != null && isComparable ? first.fingerprint : once.fingerprint();
         if (first.incarnation == session.incarnation
                 && earlier.own() != once.fingerprint().own()) {
             return REUSED;
         }
         List<Mention> mentions = new ArrayList<>(once.fingerprint().mentions());
         earlier.mentions().forEach(mention -> mentions.add(new Mention(-mention.place(), mention.name())));
+        List<Group> groups = new ArrayList<>(once.fingerprint().groups());
+        earlier.groups().forEach(group -> groups.add(new Group(-group.place(), group.item())));
         Fingerprint difference =
-                reduce(session.id, new Fingerprint(once.fingerprint().sum() - earlier.sum(), 0, mentions));
+                reduce(session.id, new Fingerprint(once.fingerprint().sum() - earlier.sum(), 0, mentions, groups));
         long[] awaited = difference.names();
         if (awaited.length > 0) {
             long resolver = store.fresh(Names.Kind.RESOLVER);
@@ -120,7 +142,7 @@ public final class IdempotencyKeys {
             expiry.resume(session, step.message.bytes());
             return;
         }
-        Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), Fingerprint::read));
+        Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), IdempotencyKeys::readDifference));
         Outcome.Failure refusal = verdict(session, difference, Arrays.copyOfRange(names, 2, names.length));
         protocol.sending.resolve(session, names[0], refusal == null ? new Outcome.Reference(names[1]) : refusal);
     }
@@ -141,7 +163,7 @@ public final class IdempotencyKeys {
     /** Folds in all references but the unsettled promises, and drops those that cancel out. */
     private Fingerprint reduce(long session, Fingerprint fingerprint) {
         long sum = fingerprint.sum();
-        Map<Long, Long> unsettled = new LinkedHashMap<>();
+        Map<Long, Long> unsettled = new TreeMap<>();
         for (Mention mention : fingerprint.mentions()) {
             Outcome outcome = outcome(session, mention.name());
             if (outcome == null) {
@@ -150,12 +172,26 @@ public final class IdempotencyKeys {
                 sum += Fingerprint.term(mention.place(), identity(outcome));
             }
         }
+        Map<Fingerprint, Long> unsettledGroups = new LinkedHashMap<>();
+        for (Group group : fingerprint.groups()) {
+            Fingerprint item = reduce(session, group.item());
+            if (item.mentions().isEmpty() && item.groups().isEmpty()) {
+                sum += Fingerprint.term(group.place(), item.sum());
+            } else {
+                unsettledGroups.merge(item, group.place(), Long::sum);
+            }
+        }
         return new Fingerprint(
                 sum,
                 fingerprint.own(),
                 unsettled.entrySet().stream()
                         .filter(promise -> promise.getValue() != 0)
                         .map(promise -> new Mention(promise.getValue(), promise.getKey()))
+                        .toList(),
+                unsettledGroups.entrySet().stream()
+                        .filter(item -> item.getValue() != 0)
+                        .map(item -> new Group(item.getValue(), item.getKey()))
+                        .sorted(Comparator.comparingLong(group -> group.item().names()[0]))
                         .toList());
     }
 

@@ -102,11 +102,16 @@ public final class OpenCalls {
         return claims.isUnclaimed(session, call.target());
     }
 
-    void answer(Session session, long id, Outcome outcome) {
+    void answer(Session session, long id, Outcome answer) {
         Call call = calls.remove(session.id, id);
         if (call == null) {
             return;
         }
+        Outcome outcome = id <= session.lastGivenEarlier
+                        && answer instanceof Outcome.Failure refusal
+                        && refusal.certainty() == Outcome.Certainty.NOT_RUN
+                ? refusal.asUnknown()
+                : answer;
         session.openCalls--;
         if (id <= session.lastDelivered && wasPassedOver(session, id, call)) {
             session.passedOverCalls--;

@@ -50,6 +50,9 @@ public final class Session {
     /** The open calls up to this one have been given to this incarnation, or passed over. */
     long lastDelivered = Names.NONE;
 
+    /** The open calls up to this one may have been given to an earlier incarnation. */
+    long lastGivenEarlier = Names.NONE;
+
     long deliveredCalls;
     long deliveredBytes;
 
@@ -118,7 +121,7 @@ public final class Session {
             out.number(maker);
         }
         if (hasClaims) {
-            out.number(unclaimedObjects).number(passedOverCalls).name(goBackFrom);
+            out.number(unclaimedObjects).number(passedOverCalls).name(goBackFrom).name(lastGivenEarlier);
         }
     }
 
@@ -147,6 +150,7 @@ public final class Session {
             session.unclaimedObjects = in.number();
             session.passedOverCalls = in.number();
             session.goBackFrom = in.name();
+            session.lastGivenEarlier = in.remaining() > 0 ? in.name() : Names.NONE;
         }
         return session;
     }

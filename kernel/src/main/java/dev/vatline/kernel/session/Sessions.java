@@ -285,6 +285,7 @@ public final class Sessions {
         events.acknowledge(session, Long.MAX_VALUE);
         session.events = new Span();
         session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;
+        session.lastGivenEarlier = Math.max(session.lastGivenEarlier, session.lastGiven());
         session.hasIncarnation = false;
         session.savedRequest = 0;
         session.keptNames = 0;

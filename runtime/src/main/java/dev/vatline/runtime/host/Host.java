@@ -58,6 +58,12 @@ public interface Host extends FrontDesk {
     /** At the key's shard. */
     Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 
+    /** At the key's shard. */
+    void noteFailureShown(KeyedCalls.Key key);
+
+    /** At the key's shard, which knows whether a token with more names made an earlier attempt. */
+    Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat);
+
     /** At every shard. */
     Promise<Void> forgetLostKeysOfShard();
 

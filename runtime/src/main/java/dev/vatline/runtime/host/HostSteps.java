@@ -26,6 +26,8 @@ interface HostSteps {
 
     void forgetKey(KeyedCalls.Key key);
 
+    Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result);
+
     void forgetTicket(long number);
 
     void forgetShown(ShownReferences.Key key);

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
@@ -53,6 +54,13 @@ public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
             throw new KeyReused(key.key);
         }
         return new FrontDesk.Keyed(first.start, first.result);
+    }
+
+    /** A failure as the operator sees it. A node can end between giving it to a caller and saying so. */
+    static Failure unshown(Key key, Failure failure) {
+        String origin = "%s (the POST of %s with the key %s, which has expired; its caller may have seen this)"
+                .formatted(failure.origin(), key.holder, Values.quote(key.key));
+        return new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details());
     }
 
     private static List<String> digests(String fingerprint) {

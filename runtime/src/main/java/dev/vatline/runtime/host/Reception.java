@@ -143,8 +143,18 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
             throw new Refusal(
                     "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
         }
+        Refusals.checkName("vat", vat);
+        Grant grant = hosts().grant();
+        if (grant != null && !grant.mayLookUp(vat)) {
+            return hosts().shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
+        }
         return hosts().shardOf(key)
                 .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
+    }
+
+    @Override
+    public void failureShown(String key) {
+        hosts().shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
     }
 
     @Override

@@ -30,6 +30,12 @@ final class Refusals {
         }
     }
 
+    static final class NoLongerAllowed extends Refusal {
+        NoLongerAllowed(String vat) {
+            super("this token may not look up " + vat + ", but its holder has used the key, so an earlier attempt may have run");
+        }
+    }
+
     static final class NoSuchVat extends Refusal {
         NoSuchVat(String name) {
             super("no vat is named " + name);

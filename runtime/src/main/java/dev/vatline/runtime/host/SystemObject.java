@@ -57,6 +57,10 @@ public final class SystemObject extends Reception {
     private final Table<HostAuditLog.Key, AuditEntry> auditLog = table();
     private final Table<Integer, Instant> lostKeys = table();
     private final Table<String, Long> changesSent = table();
+
+    /** For each key whose call has failed: whether a caller has been given that. */
+    private final Table<KeyedCalls.Key, Boolean> failuresShown = table();
+
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
 
@@ -114,8 +118,33 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat) {
+        requireHost();
+        Refusal refusal = keyedCalls.containsKey(key) ? new Refusals.NoLongerAllowed(vat) : lostKeys().refusalOfKey(key.key());
+        return Promise.failed(refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal);
+    }
+
+    @Override
     public void keyAnswered(KeyedCalls.Key key) {
+        KeyedCalls.First first = keyedCalls.get(key);
+        if (first != null && !first.result().succeeded() && !failuresShown.containsKey(key)) {
+            failuresShown.put(key, false);
+        }
         after(hosts.keyLifetime()).forgetKey(key);
+    }
+
+    @Override
+    public void noteFailureShown(KeyedCalls.Key key) {
+        requireHost();
+        if (keyedCalls.containsKey(key)) {
+            failuresShown.put(key, true);
+        }
+    }
+
+    /** Nobody holds this step's result, so its failure goes to the operator's list. */
+    @Override
+    public Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result) {
+        return Promise.failed(KeyedCalls.unshown(key, result.failure().orElseThrow()));
     }
 
     @Override
@@ -184,7 +213,11 @@ public final class SystemObject extends Reception {
             // Formats 1 and 2 set this timer when the request came.
             after(first.result()).keyAnswered(key);
         } else {
+            if (first != null && !failuresShown.getOrDefault(key, true)) {
+                var _ = later().reportUnshown(key, first.result());
+            }
             keyedCalls.remove(key);
+            failuresShown.remove(key);
         }
     }
 

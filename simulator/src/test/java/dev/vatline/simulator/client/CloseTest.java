@@ -147,10 +147,25 @@ class CloseTest {
         aware.close();
     }
 
+    @Test
+    void savedSaysThatAnotherThreadsOneWayCallWasRefused() throws InterruptedException {
+        Client client = world.client("east");
+        Desk desk = ClientTestBase.desk(client, "desk", 1);
+        Thread.ofPlatform().start(() -> tellTooMuch(desk)).join();
+
+        ClientTestBase.assertFails(client::awaitSaved, Failure.Certainty.UNKNOWN, "NotSaved");
+        client.awaitSaved();
+        client.close();
+    }
+
     private Client withRefusedCall(String vat) {
         Client client = world.client("east");
-        NameHandle desk = References.handleOf(ClientTestBase.desk(client, vat, 1));
-        desk.scope().tell(desk, new Value(new byte[Limits.VALUE_BYTES + 1], Value.EMPTY.references()));
+        tellTooMuch(ClientTestBase.desk(client, vat, 1));
         return client;
+    }
+
+    private static void tellTooMuch(Desk target) {
+        NameHandle desk = References.handleOf(target);
+        desk.scope().tell(desk, new Value(new byte[Limits.VALUE_BYTES + 1], Value.EMPTY.references()));
     }
 }

@@ -3,8 +3,15 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
+import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.World;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
@@ -13,6 +20,7 @@ import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +82,45 @@ class KeyLifetimeTest {
 
         assertThat(brief.census().continuations()).isZero();
         assertThat(caller.await(caller.frontDesk().useTicket(late))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refuse, false, 1", "refuse, true, 0", "another, false, 0"})
+    void aPostsFailureThatNoCallerWasGivenIsListedOnceWhenItsKeyExpires(String method, boolean isShown, int listed) {
+        Scope scope = References.handleOf(desk).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message(method, List.of(), scope), scope));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            var _ = client.frontDesk().callOnce("payment-17", "same", "desk", chain);
+        }
+        if (isShown) {
+            client.frontDesk().failureShown("payment-17");
+        }
+        client.close();
+        world.skip(Duration.ofHours(25));
+        world.settle();
+
+        assertThat(world.kernelIds().stream().flatMap(kernel -> world.kernel(kernel).failures().stream()))
+                .hasSize(listed)
+                .allSatisfy(failure -> assertThat(failure.toString()).contains("Refusal", "vat desk", "payment-17"));
+        assertThat(world.census().continuations()).isZero();
+    }
+
+    @Test
+    void aNarrowerTokenIsNotToldThatItsHoldersEarlierAttemptDidNotRun() {
+        Grant narrow = new Grant(Founding.ADMIN, false, List.of("other"));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
+        world.run(Duration.ofSeconds(1));
+        send(true);
+        Client later = world.clientProcess("later", "east", options -> options.withToken("secret"))
+                .client();
+        Scope scope = References.handleOf(later.frontDesk()).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message("notes", List.of(), scope), scope));
+
+        Map.of("payment", "NoLongerAllowed", "new", "NotAllowed")
+                .forEach((key, type) -> ClientTestBase.assertFails(
+                        () -> later.await(later.frontDesk().callOnce(key, "same", "desk", chain)),
+                        Failure.Certainty.THREW,
+                        type));
     }
 
     private void send(boolean isHttp) {

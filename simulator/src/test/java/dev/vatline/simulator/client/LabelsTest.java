@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a named session, only the calls on a published object wait for the next process, and they hold up nothing else. */
 class LabelsTest extends ClientTestBase {
+    interface Deaf extends Remote {
+        Promise<Long> shrug();
+    }
+
     private final SimulatedClient process = world.clientProcess("teller", "east", options -> options.named("teller"));
     private final Client other = world.client("west");
 
@@ -33,6 +39,29 @@ class LabelsTest extends ClientTestBase {
         assertThat(waiting.isSettled()).isFalse();
         process.restart().publish("labelled", Desk.Listener.class, Promise::of);
         assertThat(other.await(waiting)).isOne();
+    }
+
+    @Test
+    void aCallThatAnEarlierProcessHadIsNeverSaidNotToHaveRun() {
+        Client first = process.client();
+        List<Long> heard = new ArrayList<>();
+        first.await(desk(first, "desk", WEST).listen(first.publish("ear", Desk.Listener.class, number -> {
+            heard.add(number);
+            return first.promise(new CompletableFuture<>());
+        })));
+        Desk.Listener ear = other.await(other.lookup("desk", Desk.class).listener());
+        Promise<Long> given = ear.hear(1);
+        world.runUntil(() -> !heard.isEmpty());
+        process.crash();
+        Client next = process.restart();
+        next.kernel();
+        world.leaderOf(next.kernel()).crash();
+        Promise<Long> fresh = ear.hear(2);
+
+        next.publish("ear", Deaf.class, () -> Promise.of(0L));
+
+        assertFails(() -> other.await(given), Failure.Certainty.UNKNOWN, "UnknownMethod");
+        assertFails(() -> other.await(fresh), Failure.Certainty.NOT_RUN, "UnknownMethod");
     }
 
     @Test

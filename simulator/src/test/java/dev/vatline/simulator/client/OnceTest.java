@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,21 @@ class OnceTest extends ClientTestBase {
 
     interface Clearing extends Remote {
         Promise<Integer> clear(Batch batch);
+    }
+
+    record Leg(Desk from, Desk to) {}
+
+    interface Netting extends Remote {
+        Promise<Integer> net(Set<Set<Leg>> rounds, Map<Desk, Desk> agents);
+    }
+
+    static final class Netter extends Durable<Void> implements Netting {
+        private int netted;
+
+        @Override
+        public Promise<Integer> net(Set<Set<Leg>> rounds, Map<Desk, Desk> agents) {
+            return Promise.of(++netted);
+        }
     }
 
     static final class House extends Durable<Void> implements Clearing {
@@ -118,6 +134,37 @@ class OnceTest extends ClientTestBase {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenAStageCompletesDoesNotCount(boolean isFirstEarly) {
+        for (boolean isEarly : List.of(isFirstEarly, !isFirstEarly)) {
+            client = process.restart();
+            var approval = isEarly ? CompletableFuture.completedFuture(7L) : new CompletableFuture<Long>();
+            List<Promise<Long>> offered = new ArrayList<>();
+            Promise<Long> result = client.once("key", () -> {
+                offered.add(client.promise(approval));
+                return find("ann").another().echo(offered.getFirst());
+            });
+            approval.complete(7L);
+
+            assertThat(client.await(result)).isEqualTo(7);
+            assertThat(client.await(find("bob").echo(offered.getFirst()))).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void anOwnObjectIsTheSameAfterTheClusterHasForgottenIt() {
+        Desk.Listener listener = Promise::of;
+        assertThat(client.await(client.once("key", () -> find("ann").listen(listener)))).isFalse();
+        operator.await(annsDesk.forgetListener());
+        client.release(listener);
+        world.settle();
+
+        assertThat(client.await(client.once("key", () -> find("ann").listen(listener)))).isFalse();
+        Desk.Listener another = number -> Promise.of(-number);
+        assertFails(() -> client.await(client.once("key", () -> find("ann").listen(another))), NOT_RUN, "KeyReused");
+    }
+
     @Test
     void theOrderOfABlueprintsSetsDoesNotCountEither() {
         Desk ann = client.await(find("ann"));
@@ -147,6 +194,55 @@ class OnceTest extends ClientTestBase {
         }
         assertFails(() -> client.await(clear(random, "ann", "cy", "bob", "ann", "bob")), NOT_RUN, "KeyReused");
         assertFails(() -> client.await(clear(random, "ann", "bob", "cy", "bob", "ann")), NOT_RUN, "KeyReused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itemsThatDifferOnlyInTheirReferencesMayComeInAnyOrderButStayTogether(boolean areKnown) {
+        operator.await(operator.create("netter", Netting.class, Blueprint.of(Netter.class)));
+        List.of("a", "b", "c", "d").forEach(name -> desk(operator, name, WEST));
+        var random = new Random(1);
+        for (int round = 0; round < 8; round++) {
+            client = process.restart();
+            assertThat(client.await(net(random, areKnown, "ab cd,bc da", "ab cd")))
+                    .isOne();
+        }
+        Map.of("ad cb,bc da", "ab cd", "ab bc,cd da", "ab cd", "ab cd,bc da", "ad cb", "ab cd", "ab cd")
+                .forEach((rounds, agents) ->
+                        assertFails(() -> client.await(net(random, areKnown, rounds, agents)), NOT_RUN, "KeyReused"));
+        world.skip(Duration.ofDays(2));
+        world.assertTablesEmpty();
+    }
+
+    @Test
+    void aRetryWithTheSameUnresolvedPromisesInASetDoesNotWaitForThem() {
+        Netting netter = client.create("netter", Netting.class, Blueprint.of(Netter.class));
+        Desk ann = client.await(find("ann"));
+        Desk later = client.lookup("bob", Desk.class).pending().as(Desk.class);
+        List<Leg> legs = List.of(new Leg(ann, later), new Leg(later, ann));
+        for (List<Leg> order : List.of(legs, legs.reversed())) {
+            assertThat(client.await(client.once("key", () -> netter.net(Set.of(new LinkedHashSet<>(order)), Map.of()))))
+                    .isOne();
+        }
+    }
+
+    /** Each pair of letters names two desks. */
+    private Promise<Integer> net(Random random, boolean areKnown, String rounds, String agents) {
+        Set<Set<Leg>> all = new LinkedHashSet<>();
+        shuffled(random, List.of(rounds.split(",", -1))).forEach(round -> all.add(legs(random, areKnown, round)));
+        Map<Desk, Desk> pairs = new LinkedHashMap<>();
+        legs(random, areKnown, agents).forEach(leg -> pairs.put(leg.from(), leg.to()));
+        return client.once("key", () -> client.lookup("netter", Netting.class).net(all, pairs));
+    }
+
+    private Set<Leg> legs(Random random, boolean areKnown, String pairs) {
+        Set<Leg> legs = new LinkedHashSet<>();
+        for (String pair : shuffled(random, List.of(pairs.split(" ", -1)))) {
+            Desk from = find(pair.substring(0, 1));
+            Desk to = find(pair.substring(1));
+            legs.add(areKnown ? new Leg(client.await(from), client.await(to)) : new Leg(from, to));
+        }
+        return legs;
     }
 
     @Test

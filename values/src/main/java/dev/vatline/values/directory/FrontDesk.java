@@ -55,6 +55,9 @@ public interface FrontDesk extends Remote {
      */
     Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
 
+    /** Says that a caller has been given the failure of {@link #callOnce}. Otherwise that is listed when its key expires. */
+    void failureShown(String key);
+
     /**
      * Keeps references for the caller's holder, under the names that they are shown by, for as long as a key lasts. It is
      * for callers who have no session to hold them.
@@ -64,7 +67,7 @@ public interface FrontDesk extends Remote {
     /** A reference that {@link #keepShown} has kept for the caller's holder. */
     Remote shown(String name);
 
-    /** A ticket of the caller's own kernel, for the caller's holder. It lasts ten minutes. */
+    /** A ticket of the caller's own kernel, for the caller's holder. It lasts as long as a key, but from one to ten minutes. */
     Promise<Ticket> newTicket();
 
     /** True the first time, and false once the ticket is used or out of date. */

@@ -2,7 +2,10 @@ package dev.vatline.wire.session;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What an idempotent request asks for, in a form that two processes agree on. They know one object by different promises,
@@ -13,9 +16,22 @@ import java.util.List;
  * @param own the same for which of the client's own objects and promises it mentions. They end with their process, so this
  *     tells apart only the requests of one incarnation.
  */
-public record Fingerprint(long sum, long own, List<Mention> mentions) {
+public record Fingerprint(long sum, long own, List<Mention> mentions, List<Group> groups) {
+    /** Deeper than a value can be nested. */
+    private static final int MOST_DEPTH = 128;
+
     /** A reference, and a hash of where in the request it stands. */
     public record Mention(long place, long name) {}
+
+    /**
+     * An item of a set that has no place of its own, because others differ from it only in their references. Its sum is its
+     * identity, which keeps its references together.
+     */
+    public record Group(long place, Fingerprint item) {}
+
+    public Fingerprint(long sum, long own, List<Mention> mentions) {
+        this(sum, own, mentions, List.of());
+    }
 
     /** What a thing with this identity adds to a sum, at a place. */
     public static long term(long place, long identity) {
@@ -40,17 +56,43 @@ public record Fingerprint(long sum, long own, List<Mention> mentions) {
     }
 
     public long[] names() {
-        return mentions.stream().mapToLong(Mention::name).toArray();
+        return LongStream.concat(
+                        mentions.stream().mapToLong(Mention::name),
+                        groups.stream().flatMapToLong(group -> Arrays.stream(group.item.names())))
+                .distinct()
+                .toArray();
     }
 
     public void write(Encoder out) {
         out.number(sum)
                 .number(own)
-                .list(mentions, (mention, to) -> to.number(mention.place).name(mention.name));
+                .list(mentions, (mention, to) -> to.number(mention.place).name(mention.name))
+                .list(groups, (group, to) -> group.item.write(to.number(group.place)));
     }
 
     public static Fingerprint read(Decoder in) {
+        return readUngrouped(in).readGroups(in);
+    }
+
+    /** Reads the first part, which is all that format 2 saved. */
+    public static Fingerprint readUngrouped(Decoder in) {
         return new Fingerprint(in.number(), in.number(), in.list(from -> new Mention(from.number(), from.name())));
+    }
+
+    /** Reads the rest. */
+    public Fingerprint readGroups(Decoder in) {
+        return readGroups(in, 0);
+    }
+
+    private Fingerprint readGroups(Decoder in, int depth) {
+        if (depth > MOST_DEPTH) {
+            throw new MalformedException("a fingerprint is nested too deep");
+        }
+        return new Fingerprint(
+                sum,
+                own,
+                mentions,
+                in.list(from -> new Group(from.number(), readUngrouped(from).readGroups(from, depth + 1))));
     }
 
     /** SplitMix64's step. */
