@@ -9,3 +9,5 @@
 **Costs.** That program's initializers run again. A class of the JDK that breaks in the same way still ends its node.
 
 **Test.** `BrokenClassesTest.aProgramWhoseCallSiteAnOverflowBrokeGetsNewClasses`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

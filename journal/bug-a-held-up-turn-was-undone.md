@@ -10,3 +10,5 @@ would have had it [accused](bug-a-turn-stopped-leader-after-leader.md). A page f
 **Cost.** A deployed turn that deadlocks inside the JDK holds its thread for 30 s before anything is done. A class-path turn that a page fault holds for 1.5 s is still undone.
 
 **Test.** `HeldUpTurnsTest`. The second reading of the clock has none.
+
+Found by: a model that tried to break earlier fixes.

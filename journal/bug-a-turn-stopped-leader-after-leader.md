@@ -28,3 +28,5 @@ Such a parked turn is not retried by an upgrade or a new leader, since that coul
 
 Two charges were tried once on real nodes, with class-path turns written for the purpose. One that makes its kernel throw was parked at its second failure, on one node and on three. One that fills the heap
 through method handles was parked after a lone node's restart. On three nodes it ended one, which logged the turn as undone, and its caller had an answer.
+
+Found by: an independent review of cedfcb98, by models.

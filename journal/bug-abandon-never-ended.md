@@ -14,3 +14,5 @@ that misread old rows was accepted. An heir now passes on the history that it wa
 **Cost.** If a program cannot be loaded and no kernel has its history, its next upgrade is checked against nothing.
 
 **Test.** `LargeVatsTest`, `InheritedSessionsTest` and two in `RegistryTest`. The first measures the page, and no real node was run out of heap.
+
+Found by: a model that tried to break earlier fixes.

@@ -11,3 +11,5 @@ So the override is as durable as the log, and needs no row of its own. One that 
 **Cost.** An override of a refusal takes one more election.
 
 **Test.** `OverriddenPastTest`.
+
+Found by: a model that tried to break earlier fixes.

@@ -10,3 +10,5 @@ Taking answers out of order would not do: a callback can await a call of its own
 **Cost.** Such a burst pauses for a second or two. One that passes the memory budget is still cut, with `ConnectionCut`.
 
 **Tests.** `waiting.test.js`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -7,3 +7,5 @@
 **Fix.** Removing a vat removes its count. It costs nothing.
 
 **Test.** `DepartedBacklogTest`.
+
+Found by: an independent review of cedfcb98, by models.

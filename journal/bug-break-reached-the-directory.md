@@ -10,3 +10,5 @@ Breaking another promise of the move made the shard take turns without a pause. 
 **Cost.** After `end`, a `create`, a `lookup` or a `list` of that name waits for the vat's kernel. Hosts have a new table.
 
 **Test.** `DirectoryAndMovesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -8,3 +8,5 @@ mail was read, and a paced call is not read from the inbox. The next mail had co
 **Fix.** If a paced call brings references and leaves notices, those go ahead of the next mail. It costs nothing that is stored.
 
 **Test.** `PacedResolutionTest`.
+
+Found by: the seeded runs in the simulator.

@@ -7,3 +7,5 @@
 **Fix.** A client's request fails with `IllegalAct` if it calls the host of a kernel that is neither its own nor on the node's map. It costs nothing. A frame that is queued already stays.
 
 **Test.** `AbsentHostTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -24,3 +24,5 @@ Such a kernel can only be abandoned, or restored from a backup. The cheap cure w
 
 So it was taken out. Skipping names, as a restore does, would cure that one case. By reasoning, it would still leave the weight that the lost commits gave out, promises that the peer has seen settled, and frames that were acknowledged
 and are now nowhere, whose successors would run out of order. Mending those is the survey that `abandon` makes, but against a kernel that goes on running, where its premise does not hold: that nothing more will come from the lost side.
+
+Found by: a model that tried to break earlier fixes.

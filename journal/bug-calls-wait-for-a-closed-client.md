@@ -12,3 +12,5 @@ A client now tells the kernel of each label that it publishes, also an inherited
 The client's side of the protocol has changed.
 
 **Tests.** `LabelsTest`. The kernel's test clients now publish what they inherit.
+
+Found by: an independent review of cedfcb98, by models.

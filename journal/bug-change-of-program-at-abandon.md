@@ -11,3 +11,5 @@ names the command with `--to`.
 **Cost.** One more round after a failure.
 
 **Test.** `ProgramsAndFeedsTest` and `RegistryTest`. The latter demanded that nothing be sent after a failed first round. It now demands that what is sent is the old version alone.
+
+Found by: an independent review of cedfcb98, by models.

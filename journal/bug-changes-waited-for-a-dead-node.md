@@ -14,3 +14,5 @@ An automatic override was not used, since that lets a minority go on, and two co
 **Cost.** None. With one replica, a kernel whose only founder is lost must still be abandoned.
 
 **Tests.** `UnfinishedChangesTest`, `PlannerTest`.
+
+Found by: an independent review of cedfcb98, by models.

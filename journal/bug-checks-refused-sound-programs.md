@@ -15,3 +15,5 @@
 **Cost.** None. An object that lacks a field which its migration needs is still parked.
 
 **Tests.** `SleepingObjectsTest.aClusterThatSkippedAFormCanBeUpgradedAgain` and the three after it, `SilentChangesTest.aConversionCanCopyWhatHasNoEquals`.
+
+Found by: a model that tried to break earlier fixes.

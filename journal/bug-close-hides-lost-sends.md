@@ -9,3 +9,5 @@
 **Cost.** Programs that lost sends in silence now get an exception.
 
 **Tests.** `CloseTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -11,3 +11,5 @@ A node that reaches at most half of the cluster says so, in `status` as well. An
 **Cost.** The answer with spans has one more list. A node that skips any span makes all earlier traces read "at least".
 
 **Tests.** `TracingTest.aTraceIsWholeOnlyIfEveryNodeStillHasAllThatItRecordedSince`, and `aNodeThatIsCutOffDoesNotReportAnOutage`. What only the page does is checked by the browser tests that were there.
+
+Found by: an independent review of cedfcb98, by models.

@@ -5,3 +5,5 @@
 **The fix.** Once the replica's scope has ended, the sender leaves its cursor to the scope, which closes everything on one thread, in order. It costs nothing.
 
 **Test.** `SnapshotCursorTest`.
+
+Found by: an independent review of cedfcb98, by models.

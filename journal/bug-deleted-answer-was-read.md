@@ -10,3 +10,5 @@ again. If the second answer had to wait on disk, the kernel threw `NullPointerEx
 **Cost.** Such an answer is not previewed. Nearly all were too large for that already.
 
 **Test.** `UnwantedAnswerTest`.
+
+Found by: a model that reviewed the changes since cedfcb98.

@@ -9,3 +9,5 @@
 **Costs.** The static fields of a jar with libraries are checked twice.
 
 **Test.** `LibrariesTest.aStaticCacheThatAnEarlierReleaseDeployedStillRunsButCannotBeDeployed`.
+
+Found by: a model that tried to break earlier fixes.

@@ -9,3 +9,5 @@
 **Cost.** Hosts have a new table, a new method and two new steps.
 
 **Test.** `DirectoryAndMovesTest` and `ProgramsAcrossMovesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -11,3 +11,5 @@
 **Cost.** `end` waits for the whole of the command, and for its next run if it stops.
 
 **Test.** `NamesDuringRepairsTest` and `LongWaitsTest`. In `sim --abandon`, a client keeps making, moving and ending vats under four names, and each vat must then have a name that reaches it and ends it.
+
+Found by: an independent review of cedfcb98, by models.

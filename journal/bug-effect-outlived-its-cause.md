@@ -11,3 +11,5 @@ Counting those needs as dead instead would undo answers that a follower had rele
 **Cost.** A few bytes for each busy neighbour, in each early packet and each row for undoing. The effect on speed was not measured.
 
 **Test.** `RunAheadTest.whatAnAbandonedKernelPassedOnIsUndoneIfItsCauseIsDead`.
+
+Found by: a model that reviewed the changes since cedfcb98.

@@ -10,3 +10,5 @@ have had to follow moves, merges and lost kernels.
 **Cost.** A bit in a watcher, in a byte that it already had. The failure cannot be retried. It is listed also if the vat had given up waiting before it was ended.
 
 **Test.** `IgnoredResultsTest`, and `FormatsTest` for the older watcher.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -9,3 +9,5 @@
 **Cost.** `export` reads the backup once more.
 
 **Tests.** `ExportTest.aRecordsFormAndADeployedProgramsKeysAreShown`, `TableKeysTest`.
+
+Found by: an independent review of cedfcb98, by models.

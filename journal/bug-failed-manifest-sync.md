@@ -18,3 +18,5 @@ deleted the last write of a sound checkpoint for good, and the replica would hav
 **Cost.** Each opening of a checkpoint reads its list of tables once more.
 
 **Test.** `RocksCheckpointTest`.
+
+Found by: an independent review of cedfcb98, by models.

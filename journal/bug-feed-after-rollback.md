@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `FeedsTest.afterARollbackAnEntryIsHandedOutWholeAndCanBeAcknowledged`.
+
+Found by: an independent review of cedfcb98, by models.

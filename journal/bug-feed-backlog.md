@@ -9,3 +9,5 @@
 **Cost.** Entries of more than about 260 bytes come in more reads.
 
 **Tests.** `FeedsTest.aBacklogOfLargeEntriesCanBeRead`.
+
+Found by: an independent review of cedfcb98, by models.

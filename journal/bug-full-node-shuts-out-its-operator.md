@@ -7,3 +7,5 @@
 **Cost.** None.
 
 **Test.** The test of the limit in `AccessTest` now also issues and revokes a token on the full node.
+
+Found by: an independent review of cedfcb98, by models.

@@ -9,3 +9,5 @@
 **Cost.** A short walk of the stack for each wait. A callback can no longer wait at a queue for something that only a later callback would bring. The manual never allowed that.
 
 **Tests.** `CallbackThreadTest`.
+
+Found by: a model that tried to break earlier fixes.

@@ -37,3 +37,5 @@ The others took rounds that leave a member behind and return to it, or that ambu
 | Confirming a leader's term | 163 of 5,000 |
 | Asking learners | 2 of 8,000: a lost commit, and two leaders of a term |
 | The new floor | None of 13,000. Only the two directed tests show it. |
+
+Found by: an independent review of cedfcb98, by models.

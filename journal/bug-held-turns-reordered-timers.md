@@ -14,3 +14,5 @@ a stream of large turns starve the timers. The mail goes to the inbox's front.
 **Cost.** A row for each timer that waits. No stored form changes.
 
 **Test.** `HeldTimersTest`.
+
+Found by: a model that reviewed the changes since cedfcb98.

@@ -13,3 +13,5 @@ Making a follower with a hung disk fall silent was the alternative. Then a leade
 **Cost.** One empty batch when a voter of an idle kernel has been silent for two seconds. A dead voter keeps its vote while the other follower is behind.
 
 **Tests.** `HungDiskTest`, and `SurvivorsTest` for the last two rows.
+
+Found by: an independent review of cedfcb98, by models.

@@ -20,3 +20,5 @@ A cluster that loses every data folder at once needs [a record outside them](bug
 The keepers commit up to twice a second under load. They know nothing of the last three seconds, and with one replica they share a disk with their own node's kernels.
 
 **Tests.** `ForgottenPastTest`, which also has the gaps that remain. `RestoreTest` now makes its unrestored kernels by restoring only one region, since a restored kernel that is wiped later is stopped earlier, at the gate.
+
+Found by: an independent review of cedfcb98, by models.

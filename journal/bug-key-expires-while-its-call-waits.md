@@ -11,3 +11,5 @@ Timers that earlier releases saved look at the result before they forget anythin
 **Cost.** One more step for each key, and a row for a key that is repeated. A key whose call is never answered stays. Sessions have a new kind of row and timer, and hosts a new step.
 
 **Tests.** `KeyLifetimeTest`. The test of a key's time in `SessionsTest` expected a key to be gone a second after a repeat, and now checks both limits.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ refused unless removals are allowed. A constructor that only checks has none. A 
 **Cost.** A harmless change to such code needs `--allow-removals`. A change inside a library that it calls is seen only by a scan. Each scanned record key is encoded once more.
 
 **Tests.** `KeyChangesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -9,3 +9,5 @@
 **Cost.** One more message to each kernel.
 
 **Tests.** `RegistryTest.eachJarOfAChangeTravelsInAMessageOfItsOwn`.
+
+Found by: an independent review of cedfcb98, by models.

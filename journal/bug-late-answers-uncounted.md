@@ -19,3 +19,5 @@ A vat that passes one large unresolved result in many waiting calls is now slowe
 **Left.** A cut refuses only new sends, so calls that were sent before it still get their answers. Answers of under 512 bytes are not counted.
 
 **Test.** `LateAnswersTest`. Random programs have only small answers, so they were also run with every answer counted: 1,600 seeds on bare kernels passed, half of them with moves, and so did 400 simulated clusters with `--abandon`.
+
+Found by: a model that tried to break earlier fixes.

@@ -10,3 +10,5 @@
 The last three were found by `sim --abandon`.
 
 **Cost.** One row that stays, for each such vat and each kernel that had one of its records. A host has a new kind of saved step, and still runs the old one.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ spoiled the segment's header instead.
 **Cost.** With one replica, each commit takes two syncs, one after the other. Three replicas are not affected.
 
 **Test.** `DiskFaultsTest`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -9,3 +9,5 @@ A step now retires 4,096 such entries, and leaves the next in the kernel's own q
 **Cost.** None that is stored.
 
 **Test.** `LongLoopsTest`. `OpenBugsTest` has the bounds that the kernel still lacks.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

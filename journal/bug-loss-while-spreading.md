@@ -10,3 +10,5 @@ Counting holders alone would also take a kernel whose move had just ended, and w
 **Cost.** `abandon --lost` asks for a status, which waits a few seconds for the silent nodes.
 
 **Test.** `LossWhileSpreadingTest`.
+
+Found by: an independent review of cedfcb98, by models.

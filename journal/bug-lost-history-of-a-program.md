@@ -9,3 +9,5 @@
 **Cost.** One more message and row for each kernel at each change. A program that a release upgraded has no copies until its next change, and `rollback --to` its present version makes them.
 
 **Test.** `RegistryTest.anHeirStillKnowsWhatTheLostVersionsSaved`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -10,3 +10,5 @@ afresh, as the manual now says: giving it its old value would double the content
 **Cost.** None.
 
 **Tests.** `SleepingObjectsTest.aMigrationCannotTakeAFieldThatNoVersionSaved`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ A frame's delay can only hide a difference, so a slow link fails no move.
 **Cost.** A kernel that is ahead cannot be balanced or retired until the clocks catch up. A move has two more kinds of signal.
 
 **Test.** `ClocksAcrossMovesTest`.
+
+Found by: an independent review of cedfcb98, by models.

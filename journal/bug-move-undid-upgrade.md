@@ -10,3 +10,5 @@ Holding the vat until the target switches would make it wait for the program's s
 **Cost.** The cut's frame and a moved vat's row have one more field.
 
 **Test.** `ProgramsAcrossMovesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -9,3 +9,5 @@
 **Cost.** A space, `VATS_AHEAD`, which has rows only during such a change.
 
 **Test.** `ProgramsAcrossMovesTest`.
+
+Found by: a model that tried to break earlier fixes.

@@ -13,3 +13,5 @@ A survey that renews is followed by another, which finds any renewal that missed
 **Cost.** Moves fail with `MoveFailed` for the whole of the command. `--renew` takes one more survey. A batch of repairs has one more flag.
 
 **Test.** `MovesDuringRepairsTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -12,3 +12,5 @@ A move still waits for the vat's own kernel, and past the cut for its target, si
 **Cost.** A busy vat pauses until its last changes have crossed the link.
 
 **Test.** `DirectoryAndMovesTest` and `ProgramsAcrossMovesTest`.
+
+Found by: an independent review of cedfcb98, by models.

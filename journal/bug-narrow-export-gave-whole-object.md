@@ -11,3 +11,5 @@ and their calls would not be in one order.
 **Costs.** A program that handed out such a reference must pass `this`, or a new object with only the narrow interface. References that were handed out earlier stay wide.
 
 **Test.** `NarrowExportTest`, `ObjectsTest.anObjectThatIsExportedCannotBeExportedAgainWithFewerMethods`.
+
+Found by: an independent review of cedfcb98, by models.

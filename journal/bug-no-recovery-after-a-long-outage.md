@@ -11,3 +11,5 @@ Nothing further was needed. These single runs confirm it, on the same four cores
 | With those changes | 30 | 1.29 million | 3,507 after 60 s |
 
 **Test.** `BusyClusterTest` holds the backlog to its senders on slow simulated machines.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ and it did so even when a neighbour had just confirmed its own time.
 **Cost.** Two machines that were suspended together, with both their clocks, bear each other out until a majority of clocks answers.
 
 **Test.** `ClocksTest.aRegionWhoseClocksAllJumpMovesNoOtherRegionsTime`.
+
+Found by: a model that tried to break earlier fixes.

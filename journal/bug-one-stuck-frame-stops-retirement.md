@@ -14,3 +14,5 @@ waits only if its own frame may be among those, and then in a second queue. The 
 **Left.** Past 256 stuck targets, or a frame that was relayed to a kernel which does not answer, the link goes by the one number again. A move still settles only when all that its source had sent has passed.
 
 **Test.** `StuckFramesTest`.
+
+Found by: an independent review of cedfcb98, by models.

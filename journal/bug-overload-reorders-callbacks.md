@@ -10,3 +10,5 @@ The pool also keeps both threads at work afterwards, so after any one wait the l
 **Cost.** A callback can no longer wait for room that only a later callback would make.
 
 **Tests.** `ClientIT.callbacksThatWaitForRoomOrForASaveStayInOrder`, and `CallbackThreadTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -22,3 +22,5 @@ the override used to ignore that copy. Now it is the best log.
 **Cost.** An override takes up to three seconds longer. It can leave a kernel on one disk until another replica joins. It must not be given to [both sides of a cut](bug-override-split-a-kernel.md).
 
 **Tests.** `SurvivorsTest`, `OverrideTest`, and the scenario `survivors.txt`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -15,3 +15,5 @@ Overriding only one side would be safe too, but it would guess which disk is cur
 **Cost.** An override takes up to two seconds longer while a holder is silent. A cut in the last seconds before the command needs [one more rule](bug-a-recent-cut-split-a-kernel.md).
 
 **Tests.** `OverrideTest` and `SurvivorsTest`.
+
+Found by: a model that tried to break earlier fixes.

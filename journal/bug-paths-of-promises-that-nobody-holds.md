@@ -21,3 +21,5 @@ still failed with `PathTooLong` after 4,296 rounds, since the answer gathers all
 
 **Test.** `HandedOnPromisesTest`, `PruningTest` and `DeepStepsTest`. With every list pruned from its first name, 1,900 random runs passed, 900 of them with `--moves` and 500 with `--abandon`.
 Random programs never reach a step that hands its result over, so `DeepStepsTest` has the moves, merges, restarts and losses for that.
+
+Found by: an independent review of cedfcb98, by models.

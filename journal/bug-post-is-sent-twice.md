@@ -11,3 +11,5 @@ Its address names the path's last part, because Java resolves a bare query wrong
 **Cost.** Callers that send no key must follow redirects, and pay a round trip, two commits and a second upload. Keyed POSTs are as before.
 
 **Tests.** `WebPortIT.aPostWithNoKeyRunsOnlyAtAnAddressThatWorksOnce` and `aKeyOnABatchIsRefused`. The HTTP clients of the tests, the audit and the benchmarks now follow redirects.
+
+Found by: an independent review of cedfcb98, by models.

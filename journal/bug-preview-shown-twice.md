@@ -10,3 +10,5 @@ again inside another result. The session then sent nothing after its next new co
 **Cost.** Under `spread`, those outcomes and the previews behind them wait for the commit.
 
 **Test.** `PreviewedTwiceTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -11,3 +11,5 @@ Watching the promise anew would break fewer promises, but does not help when cal
 **Cost.** An entry whose calls still wait at the last survey stays until `abandon` is run again. An entry's row may end with one more flag, and rows without it read as before.
 
 **Test.** `BrokenForOneHolderTest`. A random run now surveys once more before it counts the tables, and fails if that finds anything that somebody waits for.
+
+Found by: the seeded runs in the simulator.

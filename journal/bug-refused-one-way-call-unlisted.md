@@ -9,3 +9,5 @@
 **Cost.** It is listed also if the client did learn of it from `saved()`.
 
 **Test.** `SessionsTest`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -12,3 +12,5 @@ segments of format 3, so the earlier release refuses the folder. The nodes' prot
 **Cost.** The first start writes the resident rows once, at most about 100 MB for a replica. They are read from RocksDB until they next change. The upgrade needs a full stop.
 
 **Tests.** `SavedReplicasTest`, `RunsTest`, `SavedFoldersTest`.
+
+Found by: a model that reviewed the changes since cedfcb98.

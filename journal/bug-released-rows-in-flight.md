@@ -15,3 +15,5 @@ frames' new forms have new tags, and the row's new part may be absent. A kernel'
 
 **A wider trial.** cedfcb98 was stopped at a random step of 600 seeded runs of moves, large messages, pipelined calls, timers, new vats and an upgrade, a quarter of them with a cut link. This build finished
 each, with every call run once and in order. The stops were clean, and the trial is not kept, since it needs both builds.
+
+Found by: an independent tester (a model), on real nodes.

@@ -13,3 +13,5 @@
 gives up as much as a quarter of its names. A token that was revoked after the backup is kept out only by `--new-token`, since nothing that a restore reads knows of that.
 
 **Tests.** `RestoreRulesTest`, `RestoreTest`, `RestoredClusterTest`, `StoreTest`, `BackupFolderTest`, `BackupIT`. The last now expects `--check` to print another attempt than `backup` did.
+
+Found by: an independent review of cedfcb98, by models.

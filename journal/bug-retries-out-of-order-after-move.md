@@ -9,3 +9,5 @@
 **Cost.** `now()` gains up to a millisecond at a move, until the kernel's time has caught up.
 
 **Test.** `RetriedFailuresTest`.
+
+Found by: an independent review of cedfcb98, by models.

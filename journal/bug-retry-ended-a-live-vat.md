@@ -10,3 +10,5 @@
 **Cost.** None.
 
 **Test.** `RetriedFailuresTest`.
+
+Found by: an independent review of cedfcb98, by models.

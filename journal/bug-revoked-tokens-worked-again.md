@@ -12,3 +12,5 @@
 would also stop the calls that a region is promised while it is away. Both have tests that are expected to fail.
 
 **Tests.** `RevocationTest`, `RemovedNodeTest`, `GuardsTest`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -11,3 +11,5 @@ Parsing times by hand was the other option. It moves the threshold, and leaves t
 **Cost.** Such a turn can hold its kernel for about 1.5 s more for each of those values.
 
 **Tests.** `LargeStateTest`.
+
+Found by: an independent review of cedfcb98, by models.

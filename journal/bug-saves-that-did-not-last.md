@@ -9,3 +9,5 @@
 **Cost.** Programs that did so now get a failure.
 
 **Tests.** `SilentChangesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ A request may use only the next two names for each of its acts, and 64 more.
 **Cost.** A client's names no longer rise with the time at which it started. Nothing stored changes its form.
 
 **Test.** `LeasesTest` and `ManyNamesTest`. `SessionsTest` reached its second lease by skipping, and now uses up the first. The bare kernels' random client told an earlier process's objects by their lower numbers, and now remembers its own.
+
+Found by: an independent review of cedfcb98, by models.

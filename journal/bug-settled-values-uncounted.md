@@ -13,3 +13,5 @@ frame leaves. What is left for each mention is at most 512 bytes, and that count
 about 100,000 times fails with `TooLarge`, and a vat that passes large results is now slowed or cut like one that sends their bytes.
 
 **Test.** `ManyValuesTest`.
+
+Found by: an independent review of cedfcb98, by models.

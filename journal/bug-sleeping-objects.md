@@ -10,3 +10,5 @@ that was accepted earlier parks an object that lacks the field. For a program th
 **Cost.** More upgrades are refused, each with the change that makes it pass. A deployed migration that relied on zero now parks until its parameter is `Optional`. Schemas are stored with more marks.
 
 **Tests.** `SleepingObjectsTest`, which also runs random chains of versions.
+
+Found by: an independent review of cedfcb98, by models.

@@ -12,3 +12,5 @@ What no list has is left to the last resort for turns that stop a node.
 **Costs.** None.
 
 **Test.** `LibrariesTest.oneSlowCallIntoCryptographyOrAConcurrentCollectionIsStopped`, `SafePlacesTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ A WebSocket counts each 64 KiB that moves, in either direction, and is not close
 **Cost.** Up to five pongs a second during an upload.
 
 **Tests.** `SlowLinkTest`, and `NettyNetworkTest.aLargePacketIsHeardOfBeforeItIsWhole`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -9,3 +9,5 @@
 **Cost.** A ping and a pong for each 64 KiB that a node sends.
 
 **Test.** `memory.test.js` counts the pings, and has characters that lie across fragments. The slow relay was run again on real nodes.
+
+Found by: a model that tried to break earlier fixes.

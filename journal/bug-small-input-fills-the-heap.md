@@ -10,3 +10,5 @@ would unfold to. A result is evaluated only when the socket can take it, and a w
 **Cost.** Limits that no value of the cluster reaches: 2,500,000 items, where one value may have 1,000,000. A call that waited behind another is evaluated twice.
 
 **Tests.** `HostilePacketsTest`, and the last test of `memory.test.js`.
+
+Found by: an independent review of cedfcb98, by models.

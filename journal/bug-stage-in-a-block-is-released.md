@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `ObjectsTest.aStageCanCompleteInsideABlockOfCalls`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -18,3 +18,5 @@ In one run of the audit's `faults`, with three nodes and their callers on four b
 **Left.** A machine that nobody replaces as leader, and whose clocks both stood still, goes by a stale time until its next round. Its keys and sessions are [safe](bug-wrong-clock-expired-keys.md).
 
 **Test.** `ClocksTest`. The script that first showed it now waits 45 s for an answer, not 20.
+
+Found by: an independent review of cedfcb98, by models.

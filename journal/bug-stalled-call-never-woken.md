@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `StalledCallTest`.
+
+Found by: an independent review of cedfcb98, by models.

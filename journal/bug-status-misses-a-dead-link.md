@@ -9,3 +9,5 @@
 **Cost.** A node's report has one more list. A dead link that nothing is waiting for is still not seen.
 
 **Test.** `StalledLinkTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -16,3 +16,5 @@ one row with its size. Both old forms are still read.
 **Left.** A value of under 16 KiB that a release saved stays in its row until that is next written. Each row that a step touches still takes a few hundred bytes of heap.
 
 **Test.** `ManyValuesTest`. `ConnectionsTest` now joins the parts of large events and lets time pass between them, as its values come in parts too. Its assertions are the same.
+
+Found by: an independent review of cedfcb98, by models.

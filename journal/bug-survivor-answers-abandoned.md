@@ -19,3 +19,5 @@ Storing a redirect for every surviving object of a lost maker would need no care
 
 **Test.** `FindingSurvivorsTest`. `EvacuationTest` keeps the cases of a stranded root and of a call lost behind two relays. It restarts the caller's kernel first, since the hint that a move publishes
 would let the call go round the failed route.
+
+Found by: an independent review of cedfcb98, by models.

@@ -11,3 +11,5 @@ a secret is still cancelled by its plain id, unless it waits for promises.
 **Costs.** About 17 more bytes in the row of a vat that has had a step. Delayed steps that were saved before the upgrade can be guessed until they have run.
 
 **Test.** `TimersTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ The other numbers that a client chooses are names, which the decoder bounds as t
 **Cost.** None. The bytes are the same.
 
 **Tests.** `HostilePacketsTest.noTraceStopsALink`, and `SessionsTest.aFrameWhoseTraceHasOverflowedIsDeliveredAfterARestart`.
+
+Found by: an independent review of cedfcb98, by models.

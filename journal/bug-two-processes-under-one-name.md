@@ -16,3 +16,5 @@ seems older must come twice, 0.9 s apart. Without that, a healthy node exited in
 only kernels' packets.
 
 **Test.** `TwinsTest`.
+
+Found by: an independent review of cedfcb98, by models.

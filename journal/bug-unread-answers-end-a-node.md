@@ -10,3 +10,5 @@ An answer that came through the redirect is no longer counted twice.
 **Cost.** Under that pressure a call can run and its caller get `UNKNOWN`. With a key it can ask again. Each session may still pass the limit by one answer.
 
 **Tests.** `UnsentAnswersTest`. The 80 callers were run again on real nodes, which is too slow and too near real deadlines for the suite.
+
+Found by: a model that tried to break earlier fixes.

@@ -16,3 +16,5 @@ a second. If that handshake's bytes came between the call's commit and its answe
 | Ten times against one cluster, on four cores that two other clusters under faults kept full | All passed |
 | With `ResendGuard` giving no ticket | Fails with `[2, 2, 'ran']` |
 | With `ResendGuard` taking a ticket twice | Fails with `[2, 2, 'ran']` |
+
+Found by: CI.

@@ -12,3 +12,5 @@ A constructor that sorted a key's array in place had counted as one that only ch
 **Cost.** A further implementation of an interface that a key's constructor calls needs `--allow-removals`.
 
 **Tests.** `KeyChangesTest.soIsOneInAConstantAReferenceOrAnImplementation`, `SilentChangesTest.aNewFieldThatOtherCodeSetsDuringConstructionIsRefused`, `KeyChangesTest.soIsAChangeToAnArrayInPlace`.
+
+Found by: a model that tried to break earlier fixes.

@@ -9,3 +9,5 @@
 **Cost.** Reading or saving a record copies its collections' contents once, and reading a converted value converts it back once.
 
 **Tests.** `SilentChangesTest`.
+
+Found by: an independent review of cedfcb98, by models.

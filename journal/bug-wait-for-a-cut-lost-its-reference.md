@@ -10,3 +10,5 @@ One whose reference is broken runs.
 **Cost.** The wait keeps its reference's object alive until it runs or is cancelled. A cut looks at all of its vat's waits. A wait that a release saved stays with its first connection.
 
 **Test.** `CutWaitsTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -10,3 +10,5 @@ Sockets share a 16th of the heap for what is unsaved. Calls that wait in the nod
 **Cost.** With many busy sockets each has less unsaved, so each is slower. Under pressure a POST can get 503 where it used to wait, and a batch can end with `Overloaded`.
 
 **Tests.** `waiting.test.js`, run by `GatewayMemoryIT`.
+
+Found by: an independent review of cedfcb98, by models.

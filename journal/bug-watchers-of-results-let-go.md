@@ -10,3 +10,5 @@ The census counts a place's watchers after its first among its `tickets`.
 **Cost.** An optional name in a place's row. If many ignored calls return one promise and it fails, the failure is listed once for each kernel, and not once for each call.
 
 **Test.** `HandedOnPromisesTest`. `FactsTest` expects one more entry in the census, which is a watcher.
+
+Found by: an independent review of cedfcb98, by models.

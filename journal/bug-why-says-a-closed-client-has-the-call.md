@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `WhyTest.aCallThatWaitsForAClientsNextProcess`.
+
+Found by: a model that tried to break earlier fixes.

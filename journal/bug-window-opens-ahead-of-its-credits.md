@@ -16,3 +16,5 @@ The window had then grown by a factor of eight or more.
 `SurgeTest` exceeds its bound of 1,500 on the slowed vat's queue in 4 of seeds 1 to 24, by up to 372, for another reason: the first sampled credit that says "behind" can take 300 ms, and the window is wide until then. That is the price of sampling.
 
 **Test.** `WindowTest.whileCreditsComeEachDoublingWaitsForOne`. `SurgeFailoverTest` is unchanged.
+
+Found by: the seeded runs in the simulator.

@@ -12,3 +12,5 @@ or any other timer of a host. An alarm that rings before that life has been meas
 **Left.** Programs' timers and `now()` still follow such a clock, or they would be late by the whole of every outage.
 
 **Test.** `ClocksTest`, and `ClocksAcrossMovesTest` for a merge. `SavedReplicasTest` passed a month by jumping the wall clocks, and now lets it elapse.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

@@ -9,3 +9,5 @@
 **Cost.** Like a key, the refusal can last longer than its time. `abandon --forget-keys` still ends it.
 
 **Test.** `LostKeysAndClocksTest`.
+
+Found by: a model that tried to break earlier fixes.

@@ -9,3 +9,5 @@
 **Cost.** Overloads that a message cannot tell apart, such as `int` and `long`, are refused.
 
 **Tests.** `SilentChangesTest.aBlueprintsArgumentsReachTheConstructorOfTheirKindOrNone`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -11,3 +11,5 @@ A value of the right kind that this version cannot read, such as a new constant,
 **Cost.** `succeeded()` and `failure()` read the value, and hand it to the next `get()`. A result with a newer constant from *another* program now fails the step, where it waited for an upgrade.
 
 **Test.** `WrongPromiseTest`.
+
+Found by: an independent review of cedfcb98, by models.

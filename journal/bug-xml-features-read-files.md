@@ -12,3 +12,5 @@ kin now find no property, and `ZoneRulesProvider`'s mutators and `resolveConstan
 **Costs.** A setting that is not listed throws a `SecurityException` when it is reached. Deployed jars still load.
 
 **Test.** `LibrariesTest.anXmlSettingThatCouldReachTheNodeIsRefused`, `theUsualXmlSettingsAreAllowed`.
+
+Found by: an independent review of cedfcb98, by models.

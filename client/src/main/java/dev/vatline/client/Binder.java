@@ -136,7 +136,9 @@ final class Binder {
                 once == null
                         ? null
                         : new FromClient.Once(
-                                once.key(), once.result().claim.kernelName, Fingerprinter.of(draft, once.result(), identities)),
+                                once.key(),
+                                once.result().claim.kernelName,
+                                Fingerprinter.of(draft, once.result(), identities)),
                 draft.trace,
                 bytes,
                 new UnsavedRequests.Fate() {

@@ -41,6 +41,8 @@ final class LastingIdentities {
             numbers.remove(gone);
         }
         ExportedObject.Target target = own.export == null ? null : own.export.target;
-        return target == null ? own.name() : numbers.computeIfAbsent(new Key(target.object(), collected), _ -> own.name());
+        return target == null
+                ? own.name()
+                : numbers.computeIfAbsent(new Key(target.object(), collected), _ -> own.name());
     }
 }

@@ -79,7 +79,8 @@ final class Offers {
                 finish.run();
                 return;
             }
-            // The decision has become a step of the block in which the stage completed, and that may yet throw or be a repeat.
+            // The decision has become a step of the block in which the stage completed, and that may yet throw or be a
+            // repeat.
             int index = block.steps.size() - 1;
             Draft.Step decision = block.steps.get(index);
             block.runAfterBlock(() -> {

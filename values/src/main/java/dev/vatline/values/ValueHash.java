@@ -28,7 +28,10 @@ public final class ValueHash {
         private Place among(List<Integer> references) {
             return group.isEmpty()
                     ? new Place(references.get(reference), path, group)
-                    : new Place(reference, path, group.stream().map(inner -> inner.among(references)).toList());
+                    : new Place(
+                            reference,
+                            path,
+                            group.stream().map(inner -> inner.among(references)).toList());
         }
     }
 

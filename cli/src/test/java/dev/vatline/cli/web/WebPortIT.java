@@ -195,7 +195,8 @@ class WebPortIT {
             String request = "POST /call HTTP/1.1\r\nAuthorization: Bearer %s\r\nIdempotency-Key: slow\r\n"
                     + "Connection: close\r\nContent-Length: %d\r\n\r\n%s";
             socket.getOutputStream()
-                    .write(request.formatted(cluster.operatorOptions().token(), body.length(), body).getBytes(UTF_8));
+                    .write(request.formatted(cluster.operatorOptions().token(), body.length(), body)
+                            .getBytes(UTF_8));
             InputStream answer = socket.getInputStream();
             for (int second = 0; second < 65; second++) {
                 answer.skipNBytes(128 << 10);

@@ -237,8 +237,7 @@ final class Dispatcher {
 
     private boolean isBehind(Step step, Set<NameHandle> blocked) {
         NameHandle target = References.handleOf(step.target);
-        return (target != null && blocked.contains(resolved(target)))
-                || leadsTo(step.passed, blocked);
+        return (target != null && blocked.contains(resolved(target))) || leadsTo(step.passed, blocked);
     }
 
     /** To pass a settled promise is to pass every reference in its value. */

@@ -121,7 +121,10 @@ public final class Session {
             out.number(maker);
         }
         if (hasClaims) {
-            out.number(unclaimedObjects).number(passedOverCalls).name(goBackFrom).name(lastGivenEarlier);
+            out.number(unclaimedObjects)
+                    .number(passedOverCalls)
+                    .name(goBackFrom)
+                    .name(lastGivenEarlier);
         }
     }
 

@@ -32,7 +32,8 @@ final class Refusals {
 
     static final class NoLongerAllowed extends Refusal {
         NoLongerAllowed(String vat) {
-            super("this token may not look up " + vat + ", but its holder has used the key, so an earlier attempt may have run");
+            super("this token may not look up " + vat
+                    + ", but its holder has used the key, so an earlier attempt may have run");
         }
     }
 

@@ -120,7 +120,9 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat) {
         requireHost();
-        Refusal refusal = keyedCalls.containsKey(key) ? new Refusals.NoLongerAllowed(vat) : lostKeys().refusalOfKey(key.key());
+        Refusal refusal = keyedCalls.containsKey(key)
+                ? new Refusals.NoLongerAllowed(vat)
+                : lostKeys().refusalOfKey(key.key());
         return Promise.failed(refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal);
     }
 

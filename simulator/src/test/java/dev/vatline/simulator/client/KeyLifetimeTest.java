@@ -108,7 +108,9 @@ class KeyLifetimeTest {
     @Test
     void aNarrowerTokenIsNotToldThatItsHoldersEarlierAttemptDidNotRun() {
         Grant narrow = new Grant(Founding.ADMIN, false, List.of("other"));
-        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(
+                        new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
         world.run(Duration.ofSeconds(1));
         send(true);
         Client later = world.clientProcess("later", "east", options -> options.withToken("secret"))

@@ -155,12 +155,14 @@ class OnceTest extends ClientTestBase {
     @Test
     void anOwnObjectIsTheSameAfterTheClusterHasForgottenIt() {
         Desk.Listener listener = Promise::of;
-        assertThat(client.await(client.once("key", () -> find("ann").listen(listener)))).isFalse();
+        assertThat(client.await(client.once("key", () -> find("ann").listen(listener))))
+                .isFalse();
         operator.await(annsDesk.forgetListener());
         client.release(listener);
         world.settle();
 
-        assertThat(client.await(client.once("key", () -> find("ann").listen(listener)))).isFalse();
+        assertThat(client.await(client.once("key", () -> find("ann").listen(listener))))
+                .isFalse();
         Desk.Listener another = number -> Promise.of(-number);
         assertFails(() -> client.await(client.once("key", () -> find("ann").listen(another))), NOT_RUN, "KeyReused");
     }
