@@ -192,11 +192,11 @@ class WebPortIT {
         try (Socket socket = tls.getSocketFactory().createSocket()) {
             socket.setReceiveBufferSize(64 << 10);
             socket.connect(new InetSocketAddress(address.host(), address.port()));
-            String request = "POST /call HTTP/1.1\r\nAuthorization: Bearer %s\r\nIdempotency-Key: slow\r\n"
-                    + "Connection: close\r\nContent-Length: %d\r\n\r\n%s";
-            socket.getOutputStream()
-                    .write(request.formatted(cluster.operatorOptions().token(), body.length(), body)
-                            .getBytes(UTF_8));
+            String request =
+                    "POST /call HTTP/1.1\r\nIdempotency-Key: slow\r\nConnection: close\r\nAuthorization: Bearer "
+                            + cluster.operatorOptions().token() + "\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                            + body;
+            socket.getOutputStream().write(request.getBytes(UTF_8));
             InputStream answer = socket.getInputStream();
             for (int second = 0; second < 65; second++) {
                 answer.skipNBytes(128 << 10);
