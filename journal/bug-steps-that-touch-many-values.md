@@ -13,7 +13,7 @@ A move fails, and leaves its vat unharmed, if one turn touches more than 64 MiB 
 **Cost.** A value of 512 bytes to 16 KiB in those tables takes three rows in place of one. One that has left the cache is read for each turn that uses it. A blob's count now has its size after it, and a row can mention a blob of
 one row with its size. Both old forms are still read.
 
-**Left.** A value of under 16 KiB that a release saved stays in its row until that is next written. Each row that a step touches still takes a few hundred bytes of heap.
+**Left.** A value of under 16 KiB that a release saved stays in its row until that is next written. Each row that a step touches takes a few hundred bytes of heap, so [large drops are spread out](bug-dropping-many-references.md).
 
 **Test.** `ManyValuesTest`. `ConnectionsTest` now joins the parts of large events and lets time pass between them, as its values come in parts too. Its assertions are the same.
 

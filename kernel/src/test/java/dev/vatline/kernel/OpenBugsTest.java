@@ -5,11 +5,9 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.rig.Caller;
-import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,33 +20,6 @@ class OpenBugsTest {
     private final Caller client = script.client;
     private final long ann = script.vat("ann", 1);
     private final long bob = script.vat("bob", 2);
-
-    /** Each of those rows takes a few hundred bytes of heap until the batch ends, and a value can have two million references. */
-    @Test
-    @ExpectedToFail("a turn changes the count of every reference that it drops, all in its own batch")
-    void aTurnThatDropsManyReferencesWritesFewRowsAtOnce() {
-        int references = 20_000;
-        script.on("gather", play -> {
-            long[] objects =
-                    LongStream.range(0, references).map(_ -> play.makeObject()).toArray();
-            play.act(new Act.Save(play.self(), value("", objects)));
-        });
-        script.on("drop", play -> play.act(new Act.Save(play.self(), value(""))));
-        client.ask(ann, "gather");
-        script.settle();
-
-        MemoryRows rows = script.rig.machines.get(1).rows;
-        long[] before = {rows.writes()};
-        long[] most = {0};
-        long dropped = client.call(ann, value("drop"));
-        script.rig.clock.runUntil("the turn had ended", () -> {
-            most[0] = Math.max(most[0], rows.writes() - before[0]);
-            before[0] = rows.writes();
-            return client.isTold(dropped);
-        });
-
-        assertThat(most[0]).isLessThan(references / 2);
-    }
 
     @Test
     @ExpectedToFail("a chain's later calls travel with every hop, whatever their size")

@@ -27,6 +27,8 @@ public final class CLists {
     /** How many entries there are of each kind. */
     public record Sizes(long objects, long unresolved, long settled) {}
 
+    final Drops drops = new Drops(this::addLot);
+
     private final Store store;
     private final Handles handles;
     private final Table<Entry> entries;
@@ -99,7 +101,7 @@ public final class CLists {
 
     public void unmention(long holder, long[] names) {
         for (long name : names) {
-            unmention(holder, name);
+            drop(holder, name);
         }
     }
 
@@ -122,7 +124,7 @@ public final class CLists {
             } else if (c < come.length && come[c] == owner) {
                 c++;
             } else if (c == come.length || (g < gone.length && gone[g] < come[c])) {
-                unmention(holder, gone[g++]);
+                drop(holder, gone[g++]);
             } else if (g == gone.length || come[c] < gone[g]) {
                 mention(holder, come[c++]);
             } else {
@@ -193,7 +195,23 @@ public final class CLists {
 
     @Nullable
     Key takeDoubtful() {
+        if (doubtful.isEmpty()) {
+            drops.closeLot();
+        }
         return doubtful.poll();
+    }
+
+    private void drop(long holder, long name) {
+        if (!drops.putsOff(holder, name)) {
+            unmention(holder, name);
+        }
+    }
+
+    /** The names are counted as mentioned already. */
+    private void addLot(long holder, long[] names) {
+        Handle handle = new Handle(store.fresh(Names.Kind.PROMISE), store.kernel(), Fence.NONE, 0);
+        add(holder, handle).outcome = new Outcome.Data(Value.EMPTY.withReferences(names));
+        settled++;
     }
 
     private void count(@Nullable Entry entry, int change) {

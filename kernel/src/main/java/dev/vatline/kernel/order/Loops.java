@@ -79,7 +79,10 @@ public final class Loops {
         for (long name : garbage) {
             Entry entry = clists.use(holder, name);
             entry.mayLoop = false;
-            clists.unmention(holder, Objects.requireNonNull(entry.outcome).references());
+            // One by one, so that none is put off: an emptied entry must go before its promise can come again.
+            for (long inner : Objects.requireNonNull(entry.outcome).references()) {
+                clists.unmention(holder, inner);
+            }
             entry.outcome = Outcome.Data.NOTHING;
         }
     }

@@ -27,9 +27,6 @@ public final class Retirement {
     private static final int STEP_ENTRIES = 64;
     private static final int KEPT_ENTRIES = 512;
 
-    /** A promise's value can hold the next promise of a stream. Past this many such entries, a step leaves the rest for later ones. */
-    private static final int STEP_LINKS = 4096;
-
     /** Added to a peer's number, for the queue of the entries whose own frames are stuck there. They must not hold up the others. */
     private static final int STUCK = Names.MAX_KERNELS;
 
@@ -49,7 +46,6 @@ public final class Retirement {
     private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
-    private int sweptLinks;
 
     public Retirement(
             Store store,
@@ -84,15 +80,11 @@ public final class Retirement {
     boolean sweepOne() {
         Key key = clists.takeDoubtful();
         if (key == null) {
-            sweptLinks = 0;
+            clists.drops.endStep();
             return false;
         }
         Entry entry = clists.peek(key.major(), key.minor());
-        if (entry != null
-                && entry.mentions == 0
-                && lingers(key.major())
-                && isLink(entry)
-                && ++sweptLinks > STEP_LINKS) {
+        if (entry != null && entry.mentions == 0 && lingers(key.major()) && isLink(entry) && clists.drops.isSpent()) {
             putOff(key);
         } else if (entry != null && entry.mentions == 0) {
             retire(key.major(), Objects.requireNonNull(clists.edit(key.major(), key.minor())), lingers(key.major()));
@@ -168,7 +160,8 @@ public final class Retirement {
     /** Does one step of an agenda's task. */
     public void review(int peer) {
         int queue = isDue(peer) ? peer : STUCK + peer;
-        for (int i = 0; i < STEP_ENTRIES && isDue(queue); i++) {
+        long mentions = 0;
+        for (int i = 0; i < STEP_ENTRIES && mentions < Drops.STEP_MENTIONS && isDue(queue); i++) {
             Span span = Objects.requireNonNull(spans.edit(queue, 0));
             Lingerer lingerer = lingerers.pop(queue, span);
             if (span.isEmpty()) {
@@ -177,6 +170,7 @@ public final class Retirement {
             Entry entry = homes.isHere(lingerer.holder) ? clists.edit(lingerer.holder, lingerer.name) : null;
             if (entry != null) {
                 entry.isLingering = false;
+                mentions += entry.outcome instanceof Outcome.Data data ? data.references().length : 0;
                 clists.doubt(lingerer.holder, lingerer.name);
             }
         }
@@ -188,6 +182,7 @@ public final class Retirement {
         return !Names.isPromise(holder);
     }
 
+    /** Whether retiring it would drop more: it may be one of the {@link Drops}' lots, or hold the next promise of a stream. */
     private static boolean isLink(Entry entry) {
         return entry.outcome instanceof Outcome.Data data && data.references().length > 0;
     }

@@ -10,6 +10,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ public final class Rules {
         @Nullable
         Outcome settled(long promise);
 
+        /** What the turn's object mentions in its saved fields, and so holds. */
+        default long[] savedReferences() {
+            return Value.EMPTY.references();
+        }
+
         /** Whether an object is in this kernel, and its vat is not leaving. Only a host asks. */
         default boolean isStayingHere(long object) {
             return false;
@@ -42,6 +48,9 @@ public final class Rules {
         @Nullable
         String objection(Act.OfClient act);
     }
+
+    /** Past this many references in an object's fields, only the new ones are looked up, since each fetches its entry. */
+    private static final int MANY_REFERENCES = 1024;
 
     private final Caps caps;
     private final Actor actor;
@@ -111,7 +120,7 @@ public final class Rules {
         switch (act) {
             case Act.Save(long object, Value state) -> {
                 touch(object);
-                check(state);
+                check(state.sizeBytes(), notSavedBefore(object, state.references()));
             }
             case Act.Put put -> {
                 touch(put.object());
@@ -174,6 +183,17 @@ public final class Rules {
         }
         String objection = rights.objection(act);
         require(objection == null, String.valueOf(objection), Names.NONE);
+    }
+
+    private long[] notSavedBefore(long object, long[] references) {
+        if (references.length <= MANY_REFERENCES || object != actor.object()) {
+            return references;
+        }
+        long[] saved = rights.savedReferences().clone();
+        Arrays.sort(saved);
+        return Arrays.stream(references)
+                .filter(name -> Arrays.binarySearch(saved, name) < 0)
+                .toArray();
     }
 
     private void check(Outcome outcome) {
