@@ -21,6 +21,7 @@ import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -255,13 +256,13 @@ public final class Turns {
             if (vat.timerSeal == null && Turns.savesStep(turn)) {
                 var _ = timerSeal();
             }
-            for (long promise : seenFailures) {
-                protocol.unseen.see(protocol.clists.use(vat.id, promise));
-            }
             Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
             observer.turnEnded(this, outcome);
             if (breach == null && !turn.isParked()) {
+                if (!seenFailures.isEmpty()) {
+                    whenSaved(() -> noteLooks(turn));
+                }
                 return turn;
             }
             // A call that breaks a rule has a caller to tell. A step is the rest of work that has already taken effect.
@@ -270,6 +271,22 @@ public final class Turns {
                 observer.turnParked(this, why);
             }
             return new Turn(List.of(), outcome, isParked, turn.resolver());
+        }
+
+        /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */
+        private void noteLooks(Turn turn) {
+            Outcome.Failure thrown =
+                    turn.outcome() instanceof Outcome.Failure failure && turn.acts().isEmpty() ? failure : null;
+            for (long promise : seenFailures) {
+                Entry entry = protocol.clists.edit(vat.id, promise);
+                if (entry != null
+                        && entry.outcome() instanceof Outcome.Failure seen
+                        && (thrown == null
+                                || (thrown.type().equals(seen.type())
+                                        && thrown.message().equals(seen.message())))) {
+                    protocol.unseen.see(entry);
+                }
+            }
         }
 
         /** Whether the turn is parked, or must be held. A host's turn reads too much of its kernel to wait. */
@@ -451,6 +468,11 @@ public final class Turns {
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
             return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name);
+        }
+
+        @Override
+        public long[] savedReferences() {
+            return Objects.requireNonNullElse(heap.state(vat.id, object()), Value.EMPTY).references();
         }
 
         @Override
