@@ -6,6 +6,7 @@ import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.host.KernelPrograms;
 import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.runtime.program.Crowd;
 import dev.vatline.runtime.program.GuardedDelivery;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.ProgramCache;
@@ -25,6 +26,7 @@ public final class VatRuntime {
     private final Random secrets;
     private final VatLog log = new VatLog();
     private final Runaways runaways = new Runaways();
+    private final Crowd crowd = new Crowd();
 
     /** With no thread of its own. */
     public VatRuntime(Topology topology, ClassLoader classPath) {
@@ -64,7 +66,7 @@ public final class VatRuntime {
                 cache,
                 Duration.ofMillis(settings.idempotencyMillis()),
                 () -> secrets.nextLong(1, Long.MAX_VALUE));
-        Programs logged = TurnLog.around(runaways.around(programs), log);
+        Programs logged = crowd.around(TurnLog.around(runaways.around(programs), log));
         return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
     }
 

@@ -29,6 +29,7 @@ public final class Meter {
 
     private static final String TOO_MUCH_MEMORY = "it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB";
     private static final String FULL_HEAP = "it was filling the heap";
+    private static final String CROWDED = "other turns needed the heap, and it will run again";
     private static final long MAX_NUMBER_BITS = 100_000;
     private static final int STEPS_BETWEEN_CHECKS = 4096;
 
@@ -69,6 +70,9 @@ public final class Meter {
 
     /** The watchdog's finding. It can arrive after its turn has ended. */
     private record Verdict(long turn, String reason) {}
+
+    /** Null outside a vat's turn, and while initializers run. */
+    Crowd.@Nullable Seat seat;
 
     private final Thread thread = Thread.currentThread();
 
@@ -123,10 +127,13 @@ public final class Meter {
     /** Runs initializers, which get their whole time even on the way to a turn that is hurried. */
     <T> T unhurried(Supplier<T> loading) {
         boolean wasHurried = isHurried;
+        Crowd.Seat taken = seat;
         isHurried = false;
+        seat = null;
         try {
             return loading.get();
         } finally {
+            seat = taken;
             isHurried = wasHurried;
         }
     }
@@ -149,6 +156,10 @@ public final class Meter {
 
     boolean isAborted() {
         return aborted != null;
+    }
+
+    boolean hasGivenWay() {
+        return seat != null && seat.hasGivenWay();
     }
 
     /** The JVM remembers a failure to link a call for as long as its class is loaded. */
@@ -445,10 +456,13 @@ public final class Meter {
             checkTotal(bytes);
         } else if (bytes > MAX_ALLOCATED_BYTES && isInTurn()) {
             if (HeapGuard.isFull(more)) {
-                throw abort(FULL_HEAP);
+                throw abort(seat != null && seat.givesWay() ? CROWDED : FULL_HEAP);
             }
             // The heap is looked at again after a quarter as much.
             allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes() - MAX_ALLOCATED_BYTES / 4 * 3;
+        }
+        if (isInTurn() && seat != null && seat.isCrowdedAt((long) Math.min(bytes, (double) MAX_ALLOCATED_BYTES))) {
+            throw abort(CROWDED);
         }
     }
 

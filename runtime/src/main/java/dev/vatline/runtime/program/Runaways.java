@@ -44,7 +44,7 @@ public final class Runaways {
         try {
             return programs.run(delivery);
         } finally {
-            if (meter.isAborted()) {
+            if (meter.isAborted() && !meter.hasGivenWay()) {
                 byObject.values().removeIf(known -> known.isForgotten() || byObject.size() >= MAX_REMEMBERED);
                 byObject.put(delivery.object(), new Runaway(hashOf(delivery), opening, System.nanoTime()));
             }
