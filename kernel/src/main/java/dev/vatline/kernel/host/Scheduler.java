@@ -207,6 +207,15 @@ public final class Scheduler {
 
     /** Lets a paced object take one of the turns that it is behind with, if its debt allows. */
     private void catchUp(Vat vat, long object) {
+        long noticesBefore = vat.notices.tail();
+        if (parking.drainPaced(vat, object)) {
+            if (vat.notices.tail() > noticesBefore) {
+                // As below. Its own notice comes after these, so it cannot keep the mail waiting.
+                vat.noticesFirst = vat.notices.tail();
+            }
+            vats.notice(vat.id, object);
+            return;
+        }
         Pacing.Pace pace = pacing.review(vat.id, object);
         if (pace == null) {
             parking.wake(vat, object);
@@ -216,7 +225,6 @@ public final class Scheduler {
             resume(vat, pacing.continuations.pop(object, pace.continuations), false);
         } else if (!turns.tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
             Call call = pacing.calls.pop(object, pace.calls);
-            long noticesBefore = vat.notices.tail();
             deliver(vat, call);
             if (vat.notices.tail() > noticesBefore
                     && !call.steps().first().copies().isEmpty()) {

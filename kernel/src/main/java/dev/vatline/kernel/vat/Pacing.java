@@ -136,6 +136,13 @@ public final class Pacing {
         return true;
     }
 
+    /** Whether a paced object has paid enough of its debt to take a turn. */
+    boolean allowsTurn(long vat, long object) {
+        Debt debt = Objects.requireNonNull(paces.edit(vat, object)).debt;
+        var _ = protocol.connections.payOff(vat, debt);
+        return protocol.connections.isSmall(debt);
+    }
+
     /** Acts on an object's notice. Returns its pace if it can take one turn now, and then another notice follows. */
     @Nullable
     public Pace review(long vat, long object) {

@@ -172,8 +172,20 @@ public final class Parking {
      * until then, since what it lets out is older than all the rest.
      */
     public boolean drain(Vat vat, long object) {
+        return !pacing.isPaced(vat.id, object) && letOneOut(vat, object);
+    }
+
+    /**
+     * As {@link #drain}, for a paced object whose debt allows a turn. Its stall is older than all that its pace holds, and
+     * cannot wait for the pace to end: a loop of steps can keep that going until one of the stalled calls has run.
+     */
+    public boolean drainPaced(Vat vat, long object) {
+        return stalls.peek(vat.id, object) != null && pacing.allowsTurn(vat.id, object) && letOneOut(vat, object);
+    }
+
+    private boolean letOneOut(Vat vat, long object) {
         Stall stall = stalls.edit(vat.id, object);
-        if (stall == null || pacing.isPaced(vat.id, object)) {
+        if (stall == null) {
             return false;
         }
         ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);
