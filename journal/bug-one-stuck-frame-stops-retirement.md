@@ -11,7 +11,7 @@ waits only if its own frame may be among those, and then in a second queue. The 
 
 **Cost.** A packet can end with that list, of up to 256 targets.
 
-**Left.** Past 256 stuck targets, or a frame that was relayed to a kernel which does not answer, the link goes by the one number again. A move still settles only when all that its source had sent has passed.
+**Left.** [More targets, and relayed frames](bug-many-stuck-targets.md), came later. A move still settles only when all that its source had sent has passed.
 
 **Test.** `StuckFramesTest`.
 

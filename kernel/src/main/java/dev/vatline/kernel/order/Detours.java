@@ -60,11 +60,12 @@ final class Detours {
             return;
         }
 
+        long object = MoveFrame.objectOf(envelope.frame());
         long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
         UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, false, inner);
 
         // A call may carry its own target, with its own position in that copy's fence.
-        gate.holdRelayed(position, new MoveFrame.Relayed(next, Position.NONE, earlier));
+        gate.holdRelayed(position, object, new MoveFrame.Relayed(next, Position.NONE, earlier));
         Frame frame = arrived;
         if (envelope.isStranded() && frame instanceof Call call) {
             // What follows it must still follow what it did.
@@ -74,7 +75,7 @@ final class Detours {
         long onward = frame instanceof Call call
                 ? relay.sendOn(call, next, after, carrier -> transit.move(call.steps(), carrier), detour)
                 : links.post(next, after, true).fill(detour.apply(frame));
-        gate.holdRelayed(position, new MoveFrame.Relayed(next, onward, earlier));
+        gate.holdRelayed(position, object, new MoveFrame.Relayed(next, onward, earlier));
     }
 
     /** Relays any frame, unread, to the heir of this kernel, which acts on it as this one would have. */
@@ -83,7 +84,7 @@ final class Detours {
         long onward = links.post(heir, Fence.with(gate.relayedFence(envelope), opening), true)
                 .fill(new MoveFrame.Detour(
                         vat, envelope.position(), envelope.isStranded(), MoveFrame.inside(envelope.frame())));
-        gate.holdRelayed(envelope.position(), new MoveFrame.Relayed(heir, onward, earlier(envelope)));
+        gate.holdRelayed(envelope.position(), Names.NONE, new MoveFrame.Relayed(heir, onward, earlier(envelope)));
     }
 
     /** Follows a frame's passing here. If another kernel relayed it, that one is told. */

@@ -2,6 +2,7 @@ package dev.vatline.kernel.stream;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Frame;
@@ -60,18 +61,26 @@ public final class Gate {
         }
     }
 
-    /** A parked frame, and the position of the one that was parked before it for the same obstacle. */
-    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle) {
+    /**
+     * A parked frame, and the position of the one that was parked before it for the same obstacle.
+     *
+     * @param relayedObject if it stands in for a frame that has been relayed: that one's object, if it is known
+     */
+    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle, long relayedObject) {
         void write(Encoder out) {
             envelope.write(out.name(envelope.position()));
             out.name(next).name(obstacle.subject()).flag(obstacle.isSeam()).number(obstacle.sinceMillis());
+            if (relayedObject != Names.NONE) {
+                out.name(relayedObject);
+            }
         }
 
         static Parked read(int kernel, Decoder in) {
             return new Parked(
                     Envelope.read(kernel, in.name(), in),
                     in.name(),
-                    new Fact.Obstacle(in.name(), in.flag(), in.number()));
+                    new Fact.Obstacle(in.name(), in.flag(), in.number()),
+                    in.remaining() > 0 ? in.name() : Names.NONE);
         }
     }
 
@@ -153,11 +162,11 @@ public final class Gate {
     }
 
     /** Keeps the position of a frame that has just left the gate from having passed, until {@link #endRelay}. */
-    public void holdRelayed(long position, MoveFrame.Relayed relayed) {
+    public void holdRelayed(long position, long object, MoveFrame.Relayed relayed) {
         Envelope standIn = new Envelope(store.kernel(), position, Fence.NONE, SendQueue.SHARED);
         standIn.fill(relayed);
         Fact.Obstacle obstacle = new Fact.Obstacle(position, false, store.timeMillis());
-        if (parked.put(position, 0, new Parked(standIn, Position.NONE, obstacle)) == null) {
+        if (parked.put(position, 0, new Parked(standIn, Position.NONE, obstacle, object)) == null) {
             countParked(Objects.requireNonNull(arrivals.edit(Position.sender(position), 0)), position);
         }
     }
@@ -269,7 +278,7 @@ public final class Gate {
         return Math.min(link.lowestParked - 1, received(sender));
     }
 
-    /** What has passed beyond {@link #passed}, or null if no frame from a kernel has been here for long. */
+    /** What has passed beyond {@link #passed}, or null if no frame from a kernel has been here for long, or it has just been told. */
     @Nullable
     StuckFrames stuck(int sender) {
         long passed = passed(sender);
@@ -284,7 +293,7 @@ public final class Gate {
         if (stuck.through < last) {
             stuck.through = extend(stuck, sender, last);
         }
-        return stuck;
+        return sender == store.kernel() || stuck.takeTurn(store.timeMillis()) ? stuck : null;
     }
 
     /** Lists some more frames, and returns how far the list is then complete. */
@@ -293,9 +302,13 @@ public final class Gate {
         List<Key> keys = parked.keys(from, new Key(Position.of(sender, last + 1), 0), STUCK_FRAMES_AT_ONCE);
         for (Key key : keys) {
             Parked frame = Objects.requireNonNull(parked.peek(key.major(), 0));
-            if (!isOld(frame) || !stuck.add(Position.sequence(key.major()), frame.envelope.frame())) {
+            boolean isRelayed = frame.envelope.frame() instanceof MoveFrame.Relayed;
+            if (!isOld(frame) || (isRelayed && frame.relayedObject == Names.NONE)) {
                 return Position.sequence(key.major()) - 1;
             }
+            stuck.add(
+                    Position.sequence(key.major()),
+                    isRelayed ? frame.relayedObject : StuckFrames.targetOf(frame.envelope.frame()));
         }
         return keys.size() < STUCK_FRAMES_AT_ONCE
                 ? last
@@ -364,7 +377,8 @@ public final class Gate {
                 new Parked(
                         envelope,
                         next == null ? Position.NONE : next,
-                        new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis())));
+                        new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis()),
+                        Names.NONE));
         countParked(link, envelope.position());
     }
 

@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames of one link that have stayed at the gate for long, by their targets. All others up to {@link #through} have
@@ -16,7 +17,13 @@ import java.util.Map;
 final class StuckFrames {
     private static final int MOST_TARGETS = 256;
 
+    /** A list with a filter is large, so it is sent less often. */
+    private static final long FILTER_MILLIS = 1_000;
+
     private record Stretch(long first, long last) {}
+
+    /** The targets for which the list has no room. One that is only taken for one of them waits for longer. */
+    private record Others(TargetFilter targets, Stretch stretch) {}
 
     private final Map<Long, Stretch> byTarget = new LinkedHashMap<>();
 
@@ -25,18 +32,32 @@ final class StuckFrames {
 
     long through;
 
+    private @Nullable Others others;
+    private long dueMillis;
+
     StuckFrames(long passed) {
         this.passed = passed;
         through = passed;
     }
 
-    /** Lists the next frame that has not passed, and returns false if it cannot be listed. */
-    boolean add(long sequence, Frame frame) {
-        long target = targetOf(frame);
-        if (frame instanceof MoveFrame.Relayed || (byTarget.size() == MOST_TARGETS && !byTarget.containsKey(target))) {
+    /** Lists the next frame that has not passed. */
+    void add(long sequence, long target) {
+        if (byTarget.size() < MOST_TARGETS || byTarget.containsKey(target)) {
+            byTarget.merge(target, new Stretch(sequence, sequence), (old, _) -> new Stretch(old.first, sequence));
+            return;
+        }
+        others = others == null
+                ? new Others(new TargetFilter(), new Stretch(sequence, sequence))
+                : new Others(others.targets, new Stretch(others.stretch.first, sequence));
+        others.targets.add(target);
+    }
+
+    /** Whether it may be sent now. If so, it is taken to have been. */
+    boolean takeTurn(long nowMillis) {
+        if (nowMillis < dueMillis) {
             return false;
         }
-        byTarget.merge(target, new Stretch(sequence, sequence), (old, _) -> new Stretch(old.first, sequence));
+        dueMillis = others == null ? 0 : nowMillis + FILTER_MILLIS;
         return true;
     }
 
@@ -46,31 +67,44 @@ final class StuckFrames {
      */
     boolean hasPassed(long target, long sequence) {
         Stretch stuck = byTarget.get(target);
+        if (stuck == null && others != null && others.targets.mayContain(target)) {
+            stuck = others.stretch;
+        }
         return sequence <= through
                 && (stuck == null || sequence < stuck.first || (sequence > stuck.last && !Names.isPromise(target)));
     }
 
     void write(Encoder out) {
         out.number(passed).number(through - passed);
-        out.list(
-                byTarget.entrySet(),
-                (it, to) -> to.name(it.getKey())
-                        .number(it.getValue().first - passed)
-                        .number(it.getValue().last - it.getValue().first));
+        out.list(byTarget.entrySet(), (it, to) -> write(it.getValue(), to.name(it.getKey())));
+        if (others != null) {
+            others.targets.write(out);
+            write(others.stretch, out);
+        }
     }
 
     static StuckFrames read(Decoder in) {
         StuckFrames stuck = new StuckFrames(in.amount());
         stuck.through += in.amount();
         for (int targets = in.below(MOST_TARGETS + 1); targets > 0; targets--) {
-            long target = in.name();
-            long first = stuck.passed + in.amount();
-            stuck.byTarget.put(target, new Stretch(first, first + in.amount()));
+            stuck.byTarget.put(in.name(), stuck.readStretch(in));
+        }
+        if (in.remaining() > 0) {
+            stuck.others = new Others(TargetFilter.read(in), stuck.readStretch(in));
         }
         return stuck;
     }
 
-    private static long targetOf(Frame frame) {
+    private void write(Stretch stretch, Encoder out) {
+        out.number(stretch.first - passed).number(stretch.last - stretch.first);
+    }
+
+    private Stretch readStretch(Decoder in) {
+        long first = passed + in.amount();
+        return new Stretch(first, first + in.amount());
+    }
+
+    static long targetOf(Frame frame) {
         return switch (MoveFrame.inside(frame)) {
             case Call call -> call.target();
             case Frame.Count count -> count.target();
