@@ -15,7 +15,7 @@ A step's result counts the rounds that led to it. After 256, a call whose result
 The watcher at first travelled for one round only. It was looked for in the first place of a roster, and it stands in the second. So every 256 rounds were pinned anew, and a loop that ended in a reference
 still failed with `PathTooLong` after 4,296 rounds, since the answer gathers all their names. The first tests ended in a number.
 
-**Left.** A step's result stays behind when its vat moves, and 256 more rounds are then pinned. A loop that ends in a reference fails after a dozen or two such moves (`DeepStepsTest.soDoesOneWhoseVatsMoveTimeAndAgain`, expected to fail).
+Loops that [move, keep their results or forward resolvers](bug-long-paths-of-unheld-promises.md) needed more.
 
 **Cost.** Two to four bytes for each promise in a `via`, two new frames, and two optional numbers in a place's row. Names that a release put in a list have no home beside them, and stay.
 

@@ -207,26 +207,6 @@ class LargeNumbersTest {
     }
 
     @Test
-    void aPathThroughTooManyPromisesFailsClearly() {
-        Act.MakePromise last = client.makePromise();
-        long first = last.promise();
-        script.on("extend", play -> {
-            Act.MakePromise next = play.makePromise();
-            play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(next.promise())));
-            if (play.number() > 0) {
-                play.tell(play.self(), "extend " + (play.number() - 1), next.resolver());
-            } else {
-                play.act(new Act.Resolve(next.resolver(), new Outcome.Reference(play.self())));
-            }
-        });
-        long result = client.call(first, value("lost"));
-        client.tell(ann, "extend " + Limits.PATH_PROMISES, last.resolver());
-        assertThat(errorOf(client.await(first))).isEqualTo("PathTooLong");
-        assertThat(errorOf(client.await(result))).isEqualTo("PathTooLong");
-        assertThat(script.seen).isEmpty();
-    }
-
-    @Test
     @Tag("heavy")
     void aLongPathMadeInOneTurnIsWalkedBetweenABystandersTurns() {
         long bystander = script.vat("bystander", 0);

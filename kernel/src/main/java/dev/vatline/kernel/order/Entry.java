@@ -90,6 +90,9 @@ public final class Entry {
      */
     boolean isPinned;
 
+    /** For the resolver of a step's result: its place's {@link Place#tailCalls}, which stays behind if the vat moves. */
+    int tailCalls;
+
     private Roster<Waiter> waiters = new Roster<>();
 
     Entry(Handle handle) {
@@ -207,6 +210,8 @@ public final class Entry {
             if (isPinned) {
                 out.flag(true);
             }
+        } else if (tailCalls > 0) {
+            out.number(tailCalls);
         }
     }
 
@@ -233,6 +238,8 @@ public final class Entry {
             entry.waiters = Roster.read(in, Waiter::read);
             entry.attention = in.remaining() > 0 ? in.choice(Attention.values()) : Attention.NONE;
             entry.isPinned = in.remaining() > 0 && in.flag();
+        } else if (in.remaining() > 0) {
+            entry.tailCalls = in.count();
         }
         return entry;
     }

@@ -37,8 +37,9 @@ public final class Forwarding {
     private final Replies replies;
     private final Relay relay;
     private final UnseenResults unseen;
+    private final Pruning pruning;
 
-    public Forwarding(
+    Forwarding(
             Store store,
             Agenda agenda,
             Alarms alarms,
@@ -50,7 +51,9 @@ public final class Forwarding {
             Places places,
             Replies replies,
             Relay relay,
-            UnseenResults unseen) {
+            UnseenResults unseen,
+            Pruning pruning) {
+        this.pruning = pruning;
         this.store = store;
         this.agenda = agenda;
         this.alarms = alarms;
@@ -252,6 +255,7 @@ public final class Forwarding {
         if (Via.contains(via, promise)) {
             places.breakCycle(place);
         }
-        return Via.join(Via.join(via, Via.of(promise, store.kernel())), place.via);
+        long[] pruned = pruning.pruneOnTheWay(promise, via, places);
+        return Via.join(Via.join(pruned, Via.of(promise, store.kernel())), place.via);
     }
 }

@@ -71,6 +71,9 @@ final class Place {
     /** If a call has returned it: how many such rounds have led here. See {@link StepResults}. */
     int tailCalls;
 
+    /** At least this many of its handles are those of forwarders. */
+    long forwarders;
+
     Place(boolean isHidden, Lineage lineage) {
         this.isHidden = isHidden;
         this.lineage = lineage;
@@ -83,6 +86,17 @@ final class Place {
     /** Whether nobody waits in it, and nobody can come. */
     boolean isUnwanted() {
         return count <= 0 && held.isEmpty() && watchers.isEmpty();
+    }
+
+    /** Whether no program can still be waiting to be told of it. A forwarder gives its handle to nobody, so this stays true. */
+    boolean isOnlyForwardedTo() {
+        return count <= forwarders;
+    }
+
+    /** A forwarder takes and gives up its handle by a count. A program gives its own up so too, once it has been told. */
+    void applyCount(long change) {
+        count += change;
+        forwarders = Math.max(0, forwarders + change);
     }
 
     void write(Encoder out) {
@@ -99,8 +113,11 @@ final class Place {
                 .number(heldBytes)
                 .number(convoy)
                 .optional(halt, Halt::write);
-        if (cancelledTicket != Names.NONE || tailCalls > 0) {
+        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0) {
             out.name(cancelledTicket).number(tailCalls);
+        }
+        if (forwarders > 0) {
+            out.number(forwarders);
         }
     }
 
@@ -123,6 +140,7 @@ final class Place {
             place.cancelledTicket = in.name();
             place.tailCalls = in.count();
         }
+        place.forwarders = in.remaining() > 0 ? in.amount() : 0;
         return place;
     }
 }

@@ -71,7 +71,7 @@ public final class Protocol {
         transit = new Transit(store, handles, tabs);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
-        pruning = new Pruning(store, links, successors, homes, clists);
+        pruning = new Pruning(store, links, successors, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, links, handles, clists, transit, shortening, loops);
@@ -83,9 +83,9 @@ public final class Protocol {
         Relay relay = new Relay(
                 store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
-                store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen);
+                store, agenda, alarms, links, successors, handles, transit, packing, places, replies, relay, unseen, pruning);
         sending = new Sending(store.kernel(), this, relay);
-        stepResults = new StepResults(store.kernel(), exports, places);
+        stepResults = new StepResults(store.kernel(), exports, places, clists);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);

@@ -5,6 +5,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Successors;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the promises that nobody holds any more out of long {@link Via} lists.
@@ -26,6 +28,9 @@ final class Pruning {
     /** The start of a list is left alone, so ordinary ones cost nothing. */
     private static final int KEPT_NAMES = 64;
 
+    /** A frame's long list is looked through at few of the places that it passes, so that each costs about this many names. */
+    private static final int NAMES_PER_PLACE = 8;
+
     private static final int LEAST_ASKED = 16;
     private static final int REMEMBERED = 16_384;
     private static final long ASK_AGAIN_MILLIS = 1_000;
@@ -36,11 +41,13 @@ final class Pruning {
     private final Successors successors;
     private final Homes homes;
     private final CLists clists;
+    private final Abandonments abandonments;
 
     /** When each promise's home may next be asked, or {@link #RETIRED}. What is forgotten is asked again. */
     private final SequencedMap<Long, Long> known = new LinkedHashMap<>();
 
-    Pruning(Store store, Links links, Successors successors, Homes homes, CLists clists) {
+    Pruning(Store store, Links links, Successors successors, Homes homes, CLists clists, Abandonments abandonments) {
+        this.abandonments = abandonments;
         this.store = store;
         this.links = links;
         this.successors = successors;
@@ -54,6 +61,36 @@ final class Pruning {
             entry.via = withoutRetired(entry.via);
             ask(holder, entry);
         }
+    }
+
+    /**
+     * Shortens the list of a frame that is passing a place, by the promises of this kernel that no program holds.
+     *
+     * <p>The list also finds cycles, so each promise stays whose hash is below those of all later ones. They are few, and
+     * the lowest of a cycle is among them when the frame comes round to it again.
+     */
+    long[] pruneOnTheWay(long passed, long[] via, Places places) {
+        if (via.length <= 2 * KEPT_NAMES || Math.floorMod(hashOf(passed) >> 16, via.length / NAMES_PER_PLACE) != 0) {
+            return via;
+        }
+        long[] kept = new long[via.length + 1];
+        int start = kept.length;
+        kept[--start] = Via.PRUNED;
+        long lowestHash = Long.MAX_VALUE;
+        boolean hasLostAny = false;
+        for (int index = via.length - 1; index >= 0; index--) {
+            long name = via[index];
+            boolean isLowest = Names.isPromise(name) && hashOf(name) <= lowestHash;
+            lowestHash = isLowest ? hashOf(name) : lowestHash;
+            if (index >= KEPT_NAMES && !isLowest && Via.hasHome(via, index) && homeAt(via, index) == store.kernel() && isUnheld(places.peek(name))) {
+                // Its home has just been kept.
+                start++;
+                hasLostAny = true;
+            } else if (name != Via.PRUNED) {
+                kept[--start] = name;
+            }
+        }
+        return hasLostAny ? Arrays.copyOfRange(kept, start, kept.length) : via;
     }
 
     void answer(Frame.Inquiry inquiry) {
@@ -130,11 +167,24 @@ final class Pruning {
         return home == store.kernel() ? lacksPlace(promise) : known.getOrDefault(promise, 0L) == RETIRED;
     }
 
-    /** During a merge, a place may be on its way between the two kernels. */
+    /** After a loss, a place's counts no longer say whose they are. */
+    private boolean isUnheld(@Nullable Place place) {
+        return place == null ? !isMerging() : abandonments.isEmpty() && place.isOnlyForwardedTo();
+    }
+
+    /** No two names have the same. */
+    private static long hashOf(long name) {
+        long hash = name * 0x9E3779B97F4A7C15L;
+        return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
+    }
+
     private boolean lacksPlace(long promise) {
-        return !successors.isPassingOn()
-                && successors.mergingInto(store.kernel()) == Successors.NONE
-                && store.tableOf(Space.PLACES).peek(promise, 0) == null;
+        return !isMerging() && store.tableOf(Space.PLACES).peek(promise, 0) == null;
+    }
+
+    /** During a merge, a place may be on its way between the two kernels. */
+    private boolean isMerging() {
+        return successors.isPassingOn() || successors.mergingInto(store.kernel()) != Successors.NONE;
     }
 
     private int homeAt(long[] via, int index) {

@@ -173,7 +173,7 @@ public final class Relay {
             return new Reply(wanted.place(), wanted.isHidden(), wanted.tailCalls(), watcher);
         }
         int tailCalls = wanted.tailCalls() + (isTailCall ? 1 : 0);
-        if (tailCalls > PINNED_TAIL_CALLS) {
+        if (isTailCall && tailCalls > PINNED_TAIL_CALLS) {
             return Reply.to(
                     Watcher.of(store.kernel(), wanted.place(), wanted.place()).past(true));
         }

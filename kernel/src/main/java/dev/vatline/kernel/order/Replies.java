@@ -110,6 +110,7 @@ public final class Replies {
             Place returned = places.edit(name);
             if (returned != null) {
                 returned.tailCalls = Math.max(returned.tailCalls, wanted.tailCalls() + 1);
+                noteRounds(vat, returned, wanted);
             }
             if (watcher != null) {
                 Frame watch = new Frame.Watch(name, false, watcher.past(true));
@@ -120,6 +121,19 @@ public final class Replies {
         }
         if (wanted.place() != Names.NONE) {
             places.decide(wanted.place(), resolution(vat, known), true);
+        }
+    }
+
+    /** Lets a step's resolver take along how deep its loop is, in case its vat moves. See {@link StepResults}. */
+    private void noteRounds(long vat, Place returned, Reply reply) {
+        boolean answersPlace = reply.place() == Names.NONE
+                && reply.watcher() != null
+                && Names.isPromise(reply.watcher().holder());
+        int rounds = answersPlace ? Relay.PINNED_TAIL_CALLS : Math.min(returned.tailCalls, Relay.PINNED_TAIL_CALLS);
+        boolean isInLoop = rounds > 1 && Names.kind(returned.cause) == Names.Kind.RESOLVER;
+        Entry resolver = isInLoop ? clists.edit(vat, returned.cause) : null;
+        if (resolver != null) {
+            resolver.tailCalls = rounds;
         }
     }
 

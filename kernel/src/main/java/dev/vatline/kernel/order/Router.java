@@ -245,7 +245,7 @@ public final class Router {
         long target = count.target();
         if (Names.isPromise(target)) {
             atPlace(target, place -> {
-                place.count += count.change();
+                place.applyCount(count.change());
                 places.tend(target, place);
             });
             return;

@@ -14,17 +14,23 @@ public final class StepResults {
     private final int self;
     private final Exports exports;
     private final Places places;
+    private final CLists clists;
 
-    StepResults(int self, Exports exports, Places places) {
+    StepResults(int self, Exports exports, Places places, CLists clists) {
+        this.clists = clists;
         this.self = self;
         this.exports = exports;
         this.places = places;
     }
 
-    /** How many rounds have led to a step's result. */
-    public int tailCalls(long resolver) {
+    /** How many rounds have led to a step's result. If its vat has moved away from it, the resolver's entry says. */
+    public int tailCalls(long vat, long resolver) {
         Place place = undecided(resolver);
-        return place == null ? 0 : place.tailCalls;
+        if (place != null) {
+            return place.tailCalls;
+        }
+        Entry entry = clists.peek(vat, resolver);
+        return entry == null ? 0 : entry.tailCalls;
     }
 
     /** Whether a call whose result the step returns should answer in the step's place. */

@@ -83,7 +83,7 @@ public final class Effects {
             }
         }
         Returned returned =
-                result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(resolver));
+                result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(actor.vat(), resolver));
         apply(actor, acts, Outcome.Data.NOTHING, null, returned);
     }
 

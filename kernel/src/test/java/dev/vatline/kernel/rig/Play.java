@@ -14,6 +14,7 @@ public final class Play {
     final List<Act> acts = new ArrayList<>();
     Outcome outcome = Outcome.Data.NOTHING;
     boolean isParked;
+    long resolver = Names.NONE;
 
     Play(Delivery delivery) {
         this.delivery = delivery;
@@ -61,6 +62,11 @@ public final class Play {
     public void await(long promise, Value message) {
         long id = delivery.fresh(Names.Kind.RECORD);
         act(new Act.Await(id, self(), message, new long[] {promise}, 1, Act.Await.NEVER));
+    }
+
+    /** Says that this step's result is the promise of a resolver. */
+    public void decides(long stepsResolver) {
+        resolver = stepsResolver;
     }
 
     /** Undoes the turn, as a fault in the program would. */

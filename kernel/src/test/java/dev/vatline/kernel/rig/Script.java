@@ -108,6 +108,6 @@ public final class Script {
         }
         return play.outcome instanceof Outcome.Failure failure
                 ? play.isParked ? Turn.parked(failure) : Turn.failed(failure)
-                : new Turn(play.acts, play.outcome);
+                : new Turn(play.acts, play.outcome).deciding(play.resolver);
     }
 }

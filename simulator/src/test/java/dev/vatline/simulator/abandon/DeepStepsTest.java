@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two vats hand a job to and fro through steps, for so long that its result's watcher travels with it. Then something happens. */
 class DeepStepsTest {
@@ -81,7 +80,6 @@ class DeepStepsTest {
     }
 
     @Test
-    @ExpectedToFail("a step's result stays behind when its vat moves, so 256 more rounds are pinned and join the path")
     void soDoesOneWhoseVatsMoveTimeAndAgain() {
         Player ann = player("ann", 1);
         Player bob = player("bob", 3);
