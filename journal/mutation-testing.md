@@ -86,11 +86,8 @@ The second row showed that **the named test of lingering passed with that wait t
 already waiting when the copy came, so the vat never saw it unresolved. The test now holds the watch back. A named test of a race should
 be run with its rule removed, again after each change to the protocol.
 
-Most of the other survivors are boundaries, pacing and crowding, or change only cost. These are not tested, and not proved harmless:
-
-- A client's own promise names itself in `via` if it is passed and resolved in one request.
-- A second answer for a copy that is still in transit is discarded. No test reaches that line.
-- A release or a watch for something that its home has lost is counted as an anomaly.
+Most of the other survivors are boundaries, pacing and crowding, or change only cost. Two more [have tests now](bug-resolution-first-and-plain-values.md). One is not tested, and not proved
+harmless: a release or a watch for something that its home has lost is counted as an anomaly.
 
 ## The Raft core
 

@@ -63,4 +63,4 @@ A vat whose sends are refused by a cut fails millions of them, with no message t
 
 The oracle's rules are not relaxed for parking, and one is added: an object's parked turn is its next. 40,000 seeds on bare kernels, with
 8% of turns parked amid crashes, pacing and cuts, had no violation. One mutant survives the suite's 500: not settling a stalled call's `via` again
-when it is let go. That matters only if the vat got the promise from a call just ahead in the same stall, and before its answer came.
+when it is let go. That matters only if the vat got the promise from a call just ahead in the same stall, and before its answer came. `ResolutionFirstTest` arranges that.

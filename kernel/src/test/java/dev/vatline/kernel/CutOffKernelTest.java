@@ -1,0 +1,123 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Kernel 2 is cut off from one neighbour and soon from the other. Which calls between those two then wait? */
+class CutOffKernelTest {
+    private static final int VATS = 12;
+    private static final int CUT_OFF = 2;
+    private static final long CUT_MILLIS = 120_000;
+
+    /** @param earlier the calls that send order and forks put before it, as the programs saw them */
+    private record Sent(int from, int to, BitSet earlier, BitSet passedAfter) {}
+
+    private final Script script = new Script();
+    private final Caller client = script.client;
+    private final long[] vats = IntStream.range(0, VATS)
+            .mapToLong(number -> script.vat("vat" + number, number % 3))
+            .toArray();
+    private final List<Sent> calls = new ArrayList<>();
+    private final BitSet delivered = new BitSet();
+
+    /** By holder and target: the calls that the holder's next one must follow. */
+    private final Map<List<Integer>, BitSet> followed = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aCallOnAnObjectWaitsOnlyIfItMustFollowOneThatNeverGotOut(long seed) {
+        SplittableRandom dice = new SplittableRandom(seed);
+        script.on("meet", play -> play.act(new Act.Save(play.self(), value("", vats))));
+        script.on("start", play -> {
+            int account = dice.nextInt(VATS);
+            send(play, account, "call", new BitSet());
+            send(play, dice.nextInt(VATS), "take", (BitSet) followed(play, account).clone(), vats[account]);
+        });
+        script.on("call", play -> delivered.set(play.number()));
+        script.on("take", play -> {
+            int account = numberOf(play.argument(0));
+            delivered.set(play.number());
+            followed(play, account).or(calls.get(play.number()).passedAfter);
+            send(play, account, "call", new BitSet());
+        });
+        for (long vat : vats) {
+            client.ask(vat, "meet", vats);
+        }
+        script.settle();
+
+        for (int round = 0; round < 1500; round++) {
+            if (round == 200 || round == 260) {
+                script.rig.network.freeze(CUT_OFF, round == 200 ? 1 : 0, CUT_MILLIS);
+            }
+            client.tell(vats[dice.nextInt(VATS)], "start");
+            script.rig.clock.runFor(5);
+        }
+        script.rig.clock.runFor(10_000);
+
+        List<Integer> waiting = IntStream.range(0, calls.size())
+                .filter(id -> !delivered.get(id) && isHealthy(calls.get(id).from) && isHealthy(calls.get(id).to))
+                .boxed()
+                .toList();
+        assertThat(waiting).isNotEmpty().allMatch(this::followsOneThatNeverGotOut);
+        script.rig.clock.runFor(CUT_MILLIS);
+        assertThat(delivered.cardinality()).isEqualTo(calls.size());
+    }
+
+    @Test
+    @ExpectedToFail("a passed promise's calls follow its giver's watch, which carries the recipient's count")
+    void soDoesACallOnAPromise() {
+        Act.MakePromise made = client.makePromise();
+        script.on("hand", play -> play.tell(play.argument(0), "use", play.argument(1)));
+        script.on("use", play -> play.tell(play.argument(0), "deposit"));
+        script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        client.tell(vats[CUT_OFF], "hand", vats[1], made.promise());
+        script.rig.clock.runFor(1000);
+        client.resolve(made, vats[0]);
+        script.rig.clock.runFor(10_000);
+
+        assertThat(script.seen).containsExactly("deposit");
+    }
+
+    private void send(Play play, int to, String word, BitSet passedAfter, long... references) {
+        BitSet earlier = followed(play, to);
+        play.tell(vats[to], word + " " + calls.size(), references);
+        calls.add(new Sent(numberOf(play.self()), to, (BitSet) earlier.clone(), passedAfter));
+        earlier.set(calls.size() - 1);
+    }
+
+    private boolean followsOneThatNeverGotOut(int id) {
+        return calls.get(id).earlier.stream()
+                .anyMatch(earlier -> !delivered.get(earlier) && !isHealthy(calls.get(earlier).from));
+    }
+
+    private BitSet followed(Play play, int target) {
+        return followed.computeIfAbsent(List.of(numberOf(play.self()), target), _ -> new BitSet());
+    }
+
+    private int numberOf(long vat) {
+        return IntStream.range(0, VATS)
+                .filter(number -> vats[number] == vat)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isHealthy(int vat) {
+        return vat % 3 != CUT_OFF;
+    }
+}
