@@ -47,7 +47,12 @@ class CutOffKernelTest {
         script.on("start", play -> {
             int account = dice.nextInt(VATS);
             send(play, account, "call", new BitSet());
-            send(play, dice.nextInt(VATS), "take", (BitSet) followed(play, account).clone(), vats[account]);
+            send(
+                    play,
+                    dice.nextInt(VATS),
+                    "take",
+                    (BitSet) followed(play, account).clone(),
+                    vats[account]);
         });
         script.on("call", play -> delivered.set(play.number()));
         script.on("take", play -> {

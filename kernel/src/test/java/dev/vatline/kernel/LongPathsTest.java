@@ -63,7 +63,10 @@ class LongPathsTest {
         script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true)));
         script.on("again", play -> {
             if (play.number() > 0) {
-                play.tell(play.self(), "again " + (play.number() - 1), forward(play).resolver());
+                play.tell(
+                        play.self(),
+                        "again " + (play.number() - 1),
+                        forward(play).resolver());
             } else {
                 play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(play.self())));
             }
@@ -90,7 +93,12 @@ class LongPathsTest {
                 play.tell(play.argument(2), "hand", play.argument(1), next.promise());
             }
             if (play.number() > 0) {
-                play.tell(play.self(), "again " + (play.number() - 1), next.resolver(), play.argument(1), play.argument(2));
+                play.tell(
+                        play.self(),
+                        "again " + (play.number() - 1),
+                        next.resolver(),
+                        play.argument(1),
+                        play.argument(2));
             } else {
                 play.act(new Act.Save(play.self(), value("", next.resolver(), play.argument(1))));
             }
@@ -144,7 +152,8 @@ class LongPathsTest {
             play.returns(made.promise());
         });
         script.on("step", play -> {
-            long target = play.number() > 0 ? play.argument(1) : play.call(play.argument(1), value("find", play.self()));
+            long target =
+                    play.number() > 0 ? play.argument(1) : play.call(play.argument(1), value("find", play.self()));
             long result = play.call(target, value("go " + (play.number() - 1), play.self()));
             play.await(result, value("look " + play.number(), result));
             play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(result)));

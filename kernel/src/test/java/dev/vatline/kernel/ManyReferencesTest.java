@@ -86,7 +86,8 @@ class ManyReferencesTest {
         gather("Fields");
         long settledBefore = script.rig.total(Census::settledPromises) + 1;
         long moved = script.move(ann, 1, 2);
-        script.rig.clock.runUntil("the copy was nearly whole", () -> script.kernel(2).census().objectHandles() > REFERENCES - 100);
+        script.rig.clock.runUntil(
+                "the copy was nearly whole", () -> script.kernel(2).census().objectHandles() > REFERENCES - 100);
         client.tell(ann, "dropFields");
         client.await(moved);
         script.settle();

@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
@@ -38,6 +39,27 @@ class OpenBugsTest {
         client.await(result);
 
         assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(5L * hops * argumentBytes);
+    }
+
+    @Test
+    @ExpectedToFail("only the object that sent is slowed")
+    void aVatThatMakesAnObjectForEachSendIsSlowedBeforeItIsCut() {
+        int[] sends = {0};
+        script.on("pump", play -> {
+            sends[0]++;
+            play.act(new Act.Send(play.argument(0), padded("m", 10_000), Names.NONE));
+            play.act(new Act.Await(
+                    play.delivery.fresh(Names.Kind.RECORD),
+                    play.makeObject(),
+                    value("pump", play.argument(0)),
+                    new long[0],
+                    1,
+                    play.delivery.timeMillis() + 10));
+        });
+        client.tell(ann, "pump", client.makePromise().promise());
+        script.rig.clock.runFor(3000);
+
+        assertThat(sends[0]).isLessThan(200);
     }
 
     @Test

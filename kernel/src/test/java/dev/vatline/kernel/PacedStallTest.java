@@ -58,14 +58,19 @@ class PacedStallTest {
 
         isBuggy = false;
         sentBytes = 0;
-        script.rig.machines.get(1).use(kernel -> kernel.retry(
-                kernel.parkedTurns().getFirst().id()));
+        script.rig
+                .machines
+                .get(1)
+                .use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
         script.rig.clock.runFor(5000);
         assertThat(sentBytes).isLessThan(8L * PACE_BYTES);
         client.tell(pump, "later");
         script.rig.clock.runFor(60_000);
 
-        assertThat(script.seen).startsWith(numbered("send", 20).toArray(String[]::new)).endsWith("later").hasSize(21);
+        assertThat(script.seen)
+                .startsWith(numbered("send", 20).toArray(String[]::new))
+                .endsWith("later")
+                .hasSize(21);
         isOver = true;
         client.resolve(sink, pump);
         script.finish();

@@ -97,8 +97,10 @@ class ResolutionFirstTest {
         assertThat(script.seen).isEmpty();
 
         isMended = true;
-        script.rig.machines.get(1).use(kernel -> kernel.retry(
-                kernel.parkedTurns().getFirst().id()));
+        script.rig
+                .machines
+                .get(1)
+                .use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
         script.rig.clock.runFor(1000);
         assertThat(script.seen).containsExactly("step", "through");
         script.finish();

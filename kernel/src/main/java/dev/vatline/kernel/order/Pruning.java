@@ -82,7 +82,11 @@ final class Pruning {
             long name = via[index];
             boolean isLowest = Names.isPromise(name) && hashOf(name) <= lowestHash;
             lowestHash = isLowest ? hashOf(name) : lowestHash;
-            if (index >= KEPT_NAMES && !isLowest && Via.hasHome(via, index) && homeAt(via, index) == store.kernel() && isUnheld(places.peek(name))) {
+            if (index >= KEPT_NAMES
+                    && !isLowest
+                    && Via.hasHome(via, index)
+                    && homeAt(via, index) == store.kernel()
+                    && isUnheld(places.peek(name))) {
                 // Its home has just been kept.
                 start++;
                 hasLostAny = true;

@@ -82,8 +82,9 @@ public final class Effects {
                 return;
             }
         }
-        Returned returned =
-                result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(actor.vat(), resolver));
+        Returned returned = result == Names.NONE
+                ? Returned.NOTHING
+                : new Returned(result, stepResults.tailCalls(actor.vat(), resolver));
         apply(actor, acts, Outcome.Data.NOTHING, null, returned);
     }
 

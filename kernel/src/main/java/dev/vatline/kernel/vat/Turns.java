@@ -275,8 +275,10 @@ public final class Turns {
 
         /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */
         private void noteLooks(Turn turn) {
-            Outcome.Failure thrown =
-                    turn.outcome() instanceof Outcome.Failure failure && turn.acts().isEmpty() ? failure : null;
+            Outcome.Failure thrown = turn.outcome() instanceof Outcome.Failure failure
+                            && turn.acts().isEmpty()
+                    ? failure
+                    : null;
             for (long promise : seenFailures) {
                 Entry entry = protocol.clists.edit(vat.id, promise);
                 if (entry != null
@@ -472,7 +474,8 @@ public final class Turns {
 
         @Override
         public long[] savedReferences() {
-            return Objects.requireNonNullElse(heap.state(vat.id, object()), Value.EMPTY).references();
+            return Objects.requireNonNullElse(heap.state(vat.id, object()), Value.EMPTY)
+                    .references();
         }
 
         @Override

@@ -18,8 +18,8 @@ class StuckListTest {
     @EnumSource(names = {"OBJECT", "PROMISE"})
     void noStuckFrameIsTakenToHavePassedAndNearlyAllOthersAre(Names.Kind kind) {
         StuckFrames listed = new StuckFrames(PASSED);
-        IntStream.rangeClosed(1, TARGETS).forEach(i -> listed.add(PASSED + 2 * i - 1, Names.of(1, 2 * i - 1, kind)));
-        listed.through = PASSED + 2 * TARGETS;
+        IntStream.rangeClosed(1, TARGETS).forEach(i -> listed.add(PASSED + 2L * i - 1, Names.of(1, 2L * i - 1, kind)));
+        listed.through = PASSED + 2L * TARGETS;
         Encoder out = new Encoder();
         listed.write(out);
         StuckFrames heard = Decoder.whole(out.finish(), StuckFrames::read);
