@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.wire.Outcome;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -37,12 +38,17 @@ public final class LostFrames {
             if (envelope.frame() instanceof Frame.Unseen
                     || (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE))) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
+            } else if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {
+                replies.fail(Reply.NONE, UnseenResults.perhapsSeen(failure));
             }
         }
     }
 
     /** Ends a frame whose target is nowhere. It is not a call, since {@link Relay} sends none that way. */
     void end(Frame frame) {
+        if (outcomeForCaller(frame) instanceof Outcome.Failure failure) {
+            replies.fail(Reply.NONE, failure);
+        }
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
             case Frame.Unseen _ -> replies.fail(Reply.NONE, Errors.outcomeLost());
@@ -75,6 +81,15 @@ public final class LostFrames {
                 yield new Frame.Resolve(resolve.target(), Answer.of(Errors.outcomeLost()));
             }
             default -> frame;
+        };
+    }
+
+    /** What a frame would tell the maker of a call, or null. Any other holder was given the result, and that is a look. */
+    private static @Nullable Outcome outcomeForCaller(Frame frame) {
+        return switch (frame) {
+            case Frame.Resolved resolved when resolved.holder() != Names.NONE -> resolved.answer().outcome();
+            case MoveFrame.Told told when told.ticket() == told.promise() -> told.answer().outcome();
+            default -> null;
         };
     }
 

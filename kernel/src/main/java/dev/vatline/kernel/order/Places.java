@@ -165,6 +165,10 @@ public final class Places {
      * breaks it, so if the place has none to send on, one goes that answers to nobody.
      */
     void decide(long promise, Resolution resolution, boolean ran) {
+        if (!ran && promise != Names.NONE && (peek(promise) == null || isResolved(promise))) {
+            takeLate(resolution);
+            return;
+        }
         resolve(promise, resolution, ran);
         Place place = resolution instanceof Resolution.Onward ? edit(promise) : null;
         if (place != null) {
@@ -231,6 +235,24 @@ public final class Places {
         } else if (!place.isScheduled && !(place.held.isEmpty() && place.watchers.isEmpty())) {
             place.isScheduled = true;
             agenda.add(Agenda.Kind.PLACE, promise);
+        }
+    }
+
+    /** Takes the first use of a resolver whose promise has been broken meanwhile. No holder will hear of it, so a failure is listed. */
+    private void takeLate(Resolution resolution) {
+        switch (resolution) {
+            case Answer answer -> {
+                transit.discard(answer.copies());
+                if (answer.outcome() instanceof Outcome.Failure failure) {
+                    failures.add(failure);
+                }
+            }
+            case Resolution.Onward onward -> {
+                Handle next = Handle.of(onward);
+                long host = Names.systemVat(store.kernel());
+                handles.emit(next, Handles.Order.ASIDE, new Frame.Watch(next.name, false, Watcher.of(store.kernel(), host, host)));
+                handles.drop(next);
+            }
         }
     }
 

@@ -56,12 +56,16 @@ public final class UnseenResults {
      */
     public void holderEnded(Entry entry, boolean mayRetry) {
         if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
-            failures.add(new Outcome.Failure(
-                    failure.certainty(), failure.type(), failure.message(), failure.origin() + PERHAPS_SEEN));
+            failures.add(perhapsSeen(failure));
             see(entry);
         } else {
             letGo(entry, mayRetry && entry.isUnresolved());
         }
+    }
+
+    static Outcome.Failure perhapsSeen(Outcome.Failure failure) {
+        return new Outcome.Failure(
+                failure.certainty(), failure.type(), failure.message(), failure.origin() + PERHAPS_SEEN);
     }
 
     /** Notes that an entry is about to settle, and returns whether it must keep its count. */

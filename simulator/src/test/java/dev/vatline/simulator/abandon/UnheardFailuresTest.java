@@ -1,0 +1,145 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
+import dev.vatline.node.diagnosis.Breaker;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Words;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call goes on when its caller can no longer hear of it. If it then fails, the operator must. */
+class UnheardFailuresTest {
+    interface Bank extends Remote {
+        /** Makes two calls on another bank, and awaits them. */
+        void order(Bank other);
+
+        /** Fails in a step, or in a call that the step returns, once {@link #open} has run. */
+        Promise<Void> pay(boolean failsInACall);
+
+        Bank whenOpen();
+
+        Promise<Void> check();
+
+        void open();
+
+        /** The name of the promise that the last {@link #pay} returned. */
+        Promise<String> payment();
+    }
+
+    interface BankSteps {
+        Promise<Void> settle(boolean failsInACall);
+
+        void heard();
+    }
+
+    static final class Branch extends Durable<BankSteps> implements Bank, BankSteps {
+        private final List<Deferred<Bank>> gates = new ArrayList<>();
+        private String payment = "";
+
+        @Override
+        public void order(Bank other) {
+            after(other.pay(false)).heard();
+            after(other.whenOpen().check()).heard();
+        }
+
+        @Override
+        public Promise<Void> pay(boolean failsInACall) {
+            Promise<Void> result = after(whenOpen()).settle(failsInACall);
+            payment = result.toString();
+            return result;
+        }
+
+        @Override
+        public Bank whenOpen() {
+            gates.add(newPromise());
+            return gates.getLast().promise().as(Bank.class);
+        }
+
+        @Override
+        public Promise<Void> check() {
+            throw new Refusal("the call bounced");
+        }
+
+        @Override
+        public void open() {
+            gates.forEach(gate -> gate.resolver().resolve(this));
+            gates.clear();
+        }
+
+        @Override
+        public Promise<String> payment() {
+            return Promise.of(payment);
+        }
+
+        @Override
+        public Promise<Void> settle(boolean failsInACall) {
+            if (failsInACall) {
+                return export(Bank.class, this).check();
+            }
+            throw new Refusal("the step bounced");
+        }
+
+        @Override
+        public void heard() {}
+    }
+
+    private final Site site = Site.small();
+    private final World world = site.world;
+    private final Bank bank = bank("bank", 0);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailureIsListedIfItsCallerIsLost(boolean failsBeforeTheCommand) {
+        bank("shop", 2).order(bank);
+        world.settle();
+        world.isolate("south");
+        if (failsBeforeTheCommand) {
+            bank.open();
+            world.run(Duration.ofSeconds(1));
+        }
+        site.abandonTheSouth();
+        bank.open();
+        world.settle();
+
+        assertThat(failures()).containsExactlyInAnyOrder("the step bounced", "the call bounced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStepsFailureIsListedIfItsResultWasBroken(boolean failsInACall) {
+        Promise<Void> paid = bank.pay(failsInACall);
+        long payment = Words.name(site.client.await(bank.payment()), Names.Kind.PROMISE);
+        world.run(Duration.ofSeconds(5));
+        Breaker.breakPromise(new Probe(world.operator("east"), world::await, (_, _) -> {}), payment, "enough");
+        assertThat(site.failureOf(paid)).isEqualTo("BrokenByOperator");
+        world.settle();
+
+        bank.open();
+        world.settle();
+
+        assertThat(failures()).containsExactly(failsInACall ? "the call bounced" : "the step bounced");
+    }
+
+    private List<String> failures() {
+        return world.kernel(0).failures().stream()
+                .map(unobserved -> unobserved.failure().message())
+                .toList();
+    }
+
+    private Bank bank(String name, int kernel) {
+        return site.client.await(
+                site.client.create(name, Bank.class, Blueprint.of(Branch.class).onKernel(kernel)));
+    }
+}
