@@ -152,22 +152,31 @@ public final class Arriving {
         }
     }
 
-    /** The source was abandoned while it handed this over, so the vat is lost. */
+    /**
+     * The source was abandoned while it handed this over, so the vat is lost. The survey corrects the counts, since the source
+     * had given up that of any promise whose answer was still to follow.
+     */
     private long dropWaiting(long vat, byte[] bytes) {
         Key key = Key.of(bytes);
         boolean isTried = rows.isTriedCall(vat, bytes);
         switch (store.tableOf(Space.of(bytes)).remove(key.major(), key.minor())) {
-            case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
+            case Mail.Delivery(Call call) -> drop(call);
             case Call call
             when isTried -> {
-                protocol.transit.discard(call.steps().rest());
+                protocol.transit.forget(call.steps().rest());
                 protocol.replies.fail(call.reply(), Errors.vatEnded());
             }
-            case Call call -> protocol.replies.reject(call, Errors.vatEnded());
-            case Mail.Told told -> protocol.transit.discard(told.answer().copies());
+            case Call call -> drop(call);
+            case Mail.Told told -> protocol.transit.forget(told.answer().copies());
             case null, default -> {}
         }
         return 0;
+    }
+
+    private void drop(Call call) {
+        protocol.transit.forget(call.steps());
+        protocol.replies.credit(call.context().charge());
+        protocol.replies.fail(call.reply(), Errors.vatEnded().asNotRun());
     }
 
     private MoveIn write(long vat, List<CopiedRow> copies) {

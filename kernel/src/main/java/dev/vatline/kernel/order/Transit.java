@@ -104,8 +104,13 @@ public final class Transit {
     /** Removes a chain's tickets, and leaves its counts for a survey to find. A lost kernel may have given some up already. */
     public void forget(@Nullable Steps steps) {
         for (Steps rest = steps; rest != null; rest = rest.rest()) {
-            var _ = withAnswers(rest.first().copies());
+            forget(rest.first().copies());
         }
+    }
+
+    /** As {@link #forget(Steps)}, for the copies in an answer. */
+    public void forget(List<Copy> copies) {
+        var _ = withAnswers(copies);
     }
 
     /** Takes copies out of transit, with each promise that has been answered meanwhile replaced by its answer. */
