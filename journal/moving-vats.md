@@ -62,7 +62,7 @@ Each rule was removed in turn, for 1,000 seeds of bare kernels with about six mo
 | Keeping an entry that is let go before the move has settled | 0 |
 | Copying again after another vat's cut in the same seal | 0 |
 
-The last two rest on argument alone.
+`UnsettledMovesTest` fails without the first of those two. The last rests on argument alone.
 
 With every rule in, 20,000 seeds of bare kernels had one failure, in which the test's own client passed its cap. On whole simulated clusters under all faults, with
 every vat moving again and again, 20,000 seeds had none (`./vatline sim --moves`, without the runs that abandon a region).
@@ -99,7 +99,7 @@ The first 1,000 runs that lose a region while every vat is moving had six failur
 |---|---|---|
 | A surviving vat had no name | A vat that had returned to its birth kernel was not relisted. And a shard could free a listing, and so let go of the root, before the vat's new kernel had listed it. | Every vat that has ever moved is relisted, and names are freed last. |
 | A step never ran | **A live object had been collected.** A repair takes off lost weight behind the additions under way, but cannot follow one that is on a detour. The count fell below zero. | An object is collected only at exactly zero. Below that, an addition is still to come. |
-| A call to itself ran after a lost one | A stranded reference works again once it is let go. An object does not mention itself, so its vat let go without meaning to. | The object's row remembers it, until it is renewed. No move settles between a loss and its repair, which rests on argument alone. |
+| A call to itself ran after a lost one | A stranded reference works again once it is let go. An object does not mention itself, so its vat let go without meaning to. | The object's row remembers it, until it is renewed. No move settles between a loss and its repair, which `UnsettledMovesTest` checks. |
 | A count stayed too high | A copy, or a subtraction under way, still went by way of the lost kernel after the last survey. | Every kernel is told where such an object is, and the surveys go on until no count is on such a path. |
 | An object could not be reached (found by reading) | Only its maker remembered its vat, and the vat moved again after the maker was lost. | The kernel that it leaves remembers too. |
 
@@ -137,4 +137,4 @@ therefore stay, until their kernel is [retired](retiring-kernels.md).
 - A vat that has moved keeps one row at its birth kernel and one at its home, and each of its objects one at its maker. That does not grow with the number of moves.
 - The pause grows with the calls that wait, also behind a parked turn.
 - A second move waits until all that the vat sent from its last kernel has passed, so a cut-off kernel delays it.
-- A kernel that a vat leaves keeps a row for good for each of its objects whose maker has been abandoned.
+- A kernel that a vat leaves keeps a row for each of its objects whose maker has been abandoned, until an `abandon` finds that the object has gone.

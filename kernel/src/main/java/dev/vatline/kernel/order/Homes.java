@@ -255,10 +255,18 @@ public final class Homes {
         return redirects.size() > 0;
     }
 
-    /** As {@link #learn}, for a hint that no detour could bring again. */
+    /**
+     * As {@link #learn}, for a hint that no detour could bring again. An abandoned home says that the object is nowhere. If
+     * its maker is abandoned too, its frames are refused without any row.
+     */
     void remember(long object, int home) {
         learn(object, home);
-        redirects.put(object, 0, home);
+        if (abandonments.has(home) && abandonments.has(Names.maker(object))) {
+            redirects.remove(object, 0);
+            departed.remove(object, 0);
+        } else {
+            redirects.put(object, 0, home);
+        }
     }
 
     /**

@@ -61,6 +61,7 @@ final class PathSurvey {
     private final Set<Key> watchers = new HashSet<>();
     private final List<Wait> waits = new ArrayList<>();
     private final Map<Long, OldPath> oldPaths = new TreeMap<>();
+    private boolean hasLostHostWaiting;
 
     PathSurvey(Set<Integer> abandoned) {
         this.abandoned = abandoned;
@@ -108,7 +109,13 @@ final class PathSurvey {
     void watcher(@Nullable Watcher watcher) {
         if (watcher != null) {
             answer(watcher.holder(), watcher.ticket());
+            hasLostHostWaiting |= abandoned.contains(watcher.kernel()) && Names.isSystemVat(watcher.holder());
         }
+    }
+
+    /** Whether a survivor still owes an answer to an abandoned kernel's host, as it does for each of its keyed calls. */
+    boolean hasLostHostWaiting() {
+        return hasLostHostWaiting;
     }
 
     void answer(long holder, long ticket) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.TreeSet;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Answer;
@@ -46,12 +47,13 @@ public final class Survey extends Tally {
      * @param lastBatches by kernel, for its first {@link Repair.Batch}
      * @param isLast false if another survey must follow these repairs
      * @param strandedReferences how many references to surviving objects are broken, and stay so
+     * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
      */
     public record Findings(
             Map<Integer, List<Repair>> repairs,
             Map<Integer, Long> lastBatches,
             boolean isLast,
-            long strandedReferences) {}
+            long strandedReferences, boolean hasLostRequests) {}
 
     private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
 
@@ -91,6 +93,9 @@ public final class Survey extends Tally {
     /** What each kernel has been told already, by kernel and object. */
     private final Map<Key, Integer> redirects = new LinkedHashMap<>();
 
+    /** By kernel and object: the rows that lead to objects whose makers are abandoned. Nothing else deletes them. */
+    private final Set<Key> orphans = new HashSet<>();
+
     /** The changes to counts that are under way, each as its receiver and its name. */
     private final Set<Key> changes = new HashSet<>();
 
@@ -102,6 +107,9 @@ public final class Survey extends Tally {
 
     private final Map<Long, Long> addedWeight = new HashMap<>();
     private int kernel;
+
+    /** Whether a call waits that a lost session may have made. Nothing tells it from one whose result a lost vat kept. */
+    private boolean hasLostCalls;
 
     public Survey(Set<Integer> abandoned) {
         this.abandoned = abandoned;
@@ -134,6 +142,13 @@ public final class Survey extends Tally {
             redirects.put(new Key(id, key.major()), home);
             hinted(key.major(), home);
         });
+        for (Space space : List.of(Space.REDIRECTS, Space.DEPARTED_OBJECTS)) {
+            space.forEach(rows, (key, _) -> {
+                if (abandoned.contains(Names.maker(key.major()))) {
+                    orphans.add(new Key(id, key.major()));
+                }
+            });
+        }
         Space.WHEREABOUTS.forEach(rows, (key, in) -> {
             if (!abandoned.contains(Homes.Whereabouts.read(in).kernel)) {
                 pointers.add(new Key(id, key.major()));
@@ -197,12 +212,14 @@ public final class Survey extends Tally {
         // A vat that moves meanwhile misses its renewal, which only another survey can show.
         boolean hasRenewed =
                 renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
-        return new Findings(repairs, lastBatches, isLast && !hasRenewed, stranded);
+        return new Findings(repairs, lastBatches, isLast && !hasRenewed, stranded, hasLostCalls || paths.hasLostHostWaiting());
     }
 
     @Override
     public void waiting(Call call) {
-        paths.watcher(call.reply().watcher());
+        Watcher watcher = call.reply().watcher();
+        paths.watcher(watcher);
+        hasLostCalls |= watcher != null && abandoned.contains(watcher.kernel()) && !watcher.isSole();
         charge(call.context().charge());
     }
 
@@ -462,18 +479,21 @@ public final class Survey extends Tally {
 
     /**
      * Stops sending frames to where an earlier repair found an object that is now nowhere, since that kernel may send them
-     * back. It comes before {@link Repair.GiveUp}, which puts those rows to use. Objects are collected all the time, so it
-     * asks for no further survey.
+     * back. That also frees the {@link #orphans} of such objects. It comes before {@link Repair.GiveUp}, which puts those
+     * rows to use. Objects are collected all the time, so it asks for no further survey.
      */
     private void withdrawRedirects() {
-        Map<Integer, List<Repair>> withdrawals = new TreeMap<>();
+        Set<Key> rows = new TreeSet<>(orphans);
         redirects.forEach((row, home) -> {
-            if (!homes.containsKey(row.minor()) && !abandoned.contains(home)) {
-                withdrawals
-                        .computeIfAbsent((int) row.major(), _ -> new ArrayList<>())
-                        .add(new Repair.Redirect(Names.NONE, row.minor(), Collections.min(abandoned)));
+            if (!abandoned.isEmpty() && !abandoned.contains(home)) {
+                rows.add(row);
             }
         });
+        rows.removeIf(row -> homes.containsKey(row.minor()));
+        Map<Integer, List<Repair>> withdrawals = new TreeMap<>();
+        rows.forEach(row -> withdrawals
+                .computeIfAbsent((int) row.major(), _ -> new ArrayList<>())
+                .add(new Repair.Redirect(Names.NONE, row.minor(), Collections.min(abandoned))));
         withdrawals.forEach((id, first) ->
                 repairs.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(0, first));
     }

@@ -1,5 +1,10 @@
 package dev.vatline.simulator.abandon;
 
+import dev.vatline.kernel.store.Space;
+import dev.vatline.base.Names;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
@@ -111,6 +116,29 @@ class FindingSurvivorsTest {
     }
 
     @Test
+    void theNextCommandFreesTheRowsThatLedToACollectedObjectWhoseMakerIsLost() {
+        Book book = site.book("book", 0);
+        Book keeper = site.book("keeper", 1);
+        site.move("book", 6);
+        try (Client maker = site.clientOn(1)) {
+            maker.await(maker.lookup("keeper", Book.class).keep(maker.await(maker.lookup("book", Book.class).another())));
+        }
+        site.move("book", 3);
+        site.abandonTheSouth();
+        site.move("book", 4);
+        site.repair();
+        assertThat(site.client.await(keeper.writeKept("first"))).containsExactly("first");
+        site.client.await(site.client.end("keeper"));
+        world.settle();
+        assertThat(kernelsThatRememberAnObjectOf(6)).contains(3);
+
+        site.repair();
+
+        assertThat(kernelsThatRememberAnObjectOf(6)).isEmpty();
+        assertThat(site.client.await(book.write("last"))).containsExactly("last");
+    }
+
+    @Test
     void everyKernelKnowsTheNewShardsWhenTheCommandReturns() {
         String name = site.nameInShard(6);
         site.create(name, 0);
@@ -125,5 +153,19 @@ class FindingSurvivorsTest {
                         .map(client -> client.lookup(name, Book.class).write("entry"))
                         .toList())
                 .allMatch(written -> site.failureOf(written).isEmpty());
+    }
+
+    private Set<Integer> kernelsThatRememberAnObjectOf(int maker) {
+        Set<Integer> kernels = new TreeSet<>();
+        for (int kernel : world.kernelIds()) {
+            for (Space space : List.of(Space.DEPARTED_OBJECTS, Space.REDIRECTS)) {
+                space.forEach(world.rows(kernel), (key, _) -> {
+                    if (Names.maker(key.major()) == maker) {
+                        kernels.add(kernel);
+                    }
+                });
+            }
+        }
+        return kernels;
     }
 }

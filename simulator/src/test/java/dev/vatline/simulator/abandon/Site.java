@@ -1,5 +1,6 @@
 package dev.vatline.simulator.abandon;
 
+import dev.vatline.simulator.Shards;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
@@ -40,6 +41,9 @@ final class Site {
         void open();
 
         Promise<Void> refuse();
+
+        /** Another book in the same vat. */
+        Book another();
 
         /** Writes in a book, and then sends it to wait in the keeper's promise. */
         Promise<Void> give(Book book, Book keeper);
@@ -87,6 +91,11 @@ final class Site {
         @Override
         public Promise<Void> refuse() {
             throw new Refusal("no");
+        }
+
+        @Override
+        public Book another() {
+            return new Ledger();
         }
 
         @Override
@@ -209,15 +218,10 @@ final class Site {
         return result.failure().map(Failure::type).orElse("");
     }
 
-    /** Saved rows depend on this hash, so it never changes. */
     String nameInShard(int shard) {
         return IntStream.range(0, 1000)
                 .mapToObj(number -> "book-" + number)
-                .filter(name -> {
-                    long mixed = name.hashCode() * 0x9E37_79B9_7F4A_7C15L;
-                    long hash = ((mixed ^ (mixed >>> 32)) * 0xD6E8_FEB8_6659_FD93L) >>> 24;
-                    return hash % world.map().directoryKernels() == shard;
-                })
+                .filter(name -> Shards.numberOf(name, world) == shard)
                 .findFirst()
                 .orElseThrow();
     }
