@@ -30,6 +30,9 @@ public interface Observer {
 
     default void turnEnded(Delivery delivery, Outcome outcome) {}
 
+    /** A connection of this vat or session has passed a cap, so its sends on it are refused. */
+    default void connectionCut(String vat) {}
+
     /** Follows {@link #turnEnded}, for each attempt that leaves a turn parked. */
     default void turnParked(Delivery delivery, Outcome.Failure why) {}
 }

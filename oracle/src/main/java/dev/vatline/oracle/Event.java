@@ -68,10 +68,13 @@ public sealed interface Event {
     record MayBePaced() implements Event {}
 
     /**
-     * Connections may be cut in this run. Then any send may be refused, and any reference may arrive broken, with a cause
-     * that contains this text.
+     * Connections may be cut in this run. Then any reference may arrive broken, with a cause that contains this text, and
+     * a send may be refused if it depends on a vat that was {@link Cut}.
      */
     record MayBeCut(String cause) implements Event {}
+
+    /** Some connection of this vat was cut, at some time. */
+    record Cut(String vat) implements Event {}
 
     /**
      * Kernels are lost in this run. A send that {@linkplain LossReach depends on them} may be lost or refused, and such a
@@ -82,6 +85,9 @@ public sealed interface Event {
      * @param causes texts of which the cause of such a failure contains one
      */
     record MayBeLost(Set<String> vats, long fromMillis, List<String> causes) implements Event {}
+
+    /** An operator may have broken this promise after kernels were lost. It is then as if it had depended on them. */
+    record MayBeBroken(Ref promise) implements Event {}
 
     /**
      * Between these true times, all lost kernels had been repaired. A call that is then sent to a surviving object may be

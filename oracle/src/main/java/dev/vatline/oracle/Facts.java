@@ -45,9 +45,11 @@ final class Facts {
     final Set<String> endedVats = new HashSet<>();
     final Map<Ref, String> makers = new HashMap<>();
     final Map<Ref, Ref> promisesByResolver = new HashMap<>();
+    final Set<Ref> brokenPromises = new HashSet<>();
 
     boolean mayBePaced;
     private final List<String> cutCauses = new ArrayList<>();
+    private final Set<String> cutVats = new HashSet<>();
     private final @Nullable LossReach loss;
 
     Facts(List<Step> history, Consumer<Violation> violations) {
@@ -77,6 +79,8 @@ final class Facts {
                     case Event.Ended(String vat) -> endedVats.add(vat);
                     case Event.MayBePaced _ -> mayBePaced = true;
                     case Event.MayBeCut(String cause) -> cutCauses.add(cause);
+                    case Event.MayBeBroken(Ref promise) -> brokenPromises.add(promise);
+                    case Event.Cut(String vat) -> cutVats.add(vat);
                     case Event.MayBeLost kernels -> lost = kernels;
                     default -> {}
                 }
@@ -145,8 +149,16 @@ final class Facts {
         return loss != null && loss.affects(at.step, ref);
     }
 
+    /** Whether a cut may have refused a send: one of its sender, or of a vat that resolved a promise on its way. */
+    boolean mayBeCut(At<Event.Sent> at) {
+        return cutVats.contains(stepOf(at).vat())
+                || follow(at.event.target()).promises().stream()
+                        .map(resolutions::get)
+                        .anyMatch(resolution -> resolution != null && cutVats.contains(stepOf(resolution.at).vat()));
+    }
+
     /** Whether a cut or a loss may have broken a reference, as it was held in an event. */
-    boolean mayBreak(At<?> at, Ref ref) {
+    private boolean mayBreak(At<?> at, Ref ref) {
         return mayBeCut() || mayBeLost(at, ref);
     }
 

@@ -44,6 +44,7 @@ final class LossReach {
         rivals.forEach(
                 at -> add(at.event().promise(), new Facts.Resolution(at.event().result(), at)));
         facts.makers.forEach((ref, maker) -> affectForAll(ref, loss.vats().contains(maker)));
+        facts.brokenPromises.forEach(promise -> affectForAll(promise, true));
         while (hasGrown) {
             hasGrown = false;
             resolutions.forEach((promise, all) -> all.forEach(resolution -> resolve(promise, resolution)));

@@ -27,6 +27,7 @@ public record Renaming(Map<Ref, Ref> commonNames) {
             case Event.Awaited(String id, Ref object, List<Ref> promises, int needed, long deadlineMillis) ->
                 new Event.Awaited(id, ref(object), refs(promises), needed, deadlineMillis);
             case Event.Carries(String id, List<Ref> carried) -> new Event.Carries(id, refs(carried));
+            case Event.MayBeBroken(Ref promise) -> new Event.MayBeBroken(ref(promise));
             case Event.Woken(String id, List<Ref> untold) -> new Event.Woken(id, refs(untold));
             case Event.Parked(String id, Ref object) -> new Event.Parked(id, ref(object));
             default -> event;

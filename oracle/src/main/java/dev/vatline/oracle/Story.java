@@ -83,6 +83,8 @@ public final class Story {
             case Event.Repaired span ->
                 "had repaired the losses from " + span.fromMillis() + " to " + span.untilMillis();
             case Event.MayBeLost loss -> "abandoned the kernels of " + loss.vats() + " from " + loss.fromMillis();
+            case Event.MayBeBroken(Ref promise) -> "may have broken " + promise;
+            case Event.Cut(String vat) -> "cuts a connection of " + vat;
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;
             case Event.Renewed(Ref ref) -> "renews " + ref;

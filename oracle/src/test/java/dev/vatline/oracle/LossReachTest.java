@@ -45,6 +45,17 @@ class LossReachTest {
     }
 
     @Test
+    void aResultBetweenSurvivorsMayBreakIfAnOperatorBrokeThatOne() {
+        Step call = at("bob", 10, called("m1", ACCOUNT, P));
+        Step answer = at("bank", 20, got("m1", ACCOUNT), new Event.Returned("m1", new Result.Data("done")));
+
+        assertThat(broken(call, answer, turn("operator", new Event.MayBeBroken(P)), abandoned(200)))
+                .isEmpty();
+        assertThat(broken(call, answer, turn("operator", new Event.MayBeBroken(Q)), abandoned(200)))
+                .containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    @Test
     void aResultMayBreakOnlyIfItWaitedForALostVatAndOnlyAfterTheAbandonment() {
         Step call = at("bob", 10, called("m1", ACCOUNT, P));
         Step answer = at("bank", 20, got("m1", ACCOUNT), new Event.Returned("m1", new Result.Data("done")));

@@ -18,7 +18,6 @@ import dev.vatline.oracle.Result.Certainty;
 import dev.vatline.oracle.Violation.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OracleTest {
     private static final Step SEND = turn("ann", called("m", ACCOUNT, P));
@@ -158,7 +157,7 @@ class OracleTest {
 
     @Test
     void aCutMayRefuseASendButThenNoLaterOneRunsUntilItIsRenewed() {
-        Step cut = turn("operator", new Event.MayBeCut("was cut"));
+        Step cut = turn("operator", new Event.MayBeCut("was cut"), new Event.Cut("ann"));
         Step second = turn("bank", got("m2", ACCOUNT));
         Event first = called("m1", ACCOUNT, P);
         assertThat(broken(cut, turn("ann", first, sent("m2", ACCOUNT)), second)).containsExactly(Rule.ORDER);
@@ -174,11 +173,14 @@ class OracleTest {
 
     /** Bob's one small send cannot have passed a cap. */
     @Test
-    @ExpectedToFail("a history does not say which connections were cut, so a low cap excuses every missing send")
     void aCutExcusesOnlyTheSendsOfTheVatThatWasCut() {
-        Step cut = turn("operator", new Event.MayBeCut("was cut"));
+        Step cut = turn("operator", new Event.MayBeCut("was cut"), new Event.Cut("ann"));
+        Event resolution = Histories.resolved(P, ACCOUNT);
 
         assertThat(broken(cut, turn("bob", sent("m1", ACCOUNT)))).containsExactly(Rule.EXACTLY_ONCE);
+        assertThat(broken(cut, turn("ann", sent("m1", ACCOUNT)))).isEmpty();
+        assertThat(broken(cut, turn("cy", resolution), turn("bob", sent("m1", P)))).containsExactly(Rule.EXACTLY_ONCE);
+        assertThat(broken(cut, turn("ann", resolution), turn("bob", sent("m1", P)))).isEmpty();
     }
 
     private static Step failed(Ref promise, Certainty certainty, String cause) {

@@ -144,6 +144,7 @@ public final class Hosting {
     public void observe(Observer observer) {
         turns.observer = observer;
         requests.observer = observer;
+        protocol.connections.observer = observer;
     }
 
     public void audit(List<String> entry) {

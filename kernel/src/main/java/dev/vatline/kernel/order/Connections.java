@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.Observer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -81,6 +82,7 @@ public final class Connections {
     }
 
     public CutListener cutListener = _ -> {};
+    public Observer observer = Observer.NONE;
 
     private final Store store;
     private final Caps caps;
@@ -114,6 +116,7 @@ public final class Connections {
         }
         if (row == null || !row.isCut) {
             cutListener.refused(vat);
+            observer.connectionCut(mailboxes.nameOf(vat));
             row = connections.editOrAdd(vat, connection, Connection::new);
             row.isCut = true;
             review(vat, connection, row);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
@@ -46,6 +47,12 @@ public final class Machine {
 
     private void open() {
         kernel = Kernel.open(id, rows, programs, settings);
+        kernel.observe(new Observer() {
+            @Override
+            public void connectionCut(String vat) {
+                rig.whenCut.accept(vat);
+            }
+        });
         use(_ -> {});
     }
 

@@ -59,6 +59,7 @@ public final class RandomRun {
         }
         rig = new Rig(
                 plan.seed(), plan.kernels(), plan.weather(), settings, machine -> delivery -> run(machine, delivery));
+        rig.whenCut = vat -> journal.add("operator", 0, List.of(new Event.Cut(vat)));
         director = new Director(rig, journal, plan);
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import java.util.function.Consumer;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
@@ -21,6 +22,10 @@ public final class Rig {
     public final Network network;
     final SplittableRandom dice;
     final Settings settings;
+
+    /** Hears of each vat that has a connection cut. */
+    Consumer<String> whenCut = _ -> {};
+
     private final Set<Weather> weather;
     private boolean calm;
     private long faults;

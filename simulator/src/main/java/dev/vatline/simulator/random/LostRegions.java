@@ -1,5 +1,7 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.kernel.order.Survey;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.admin.AdminReply;
@@ -36,6 +38,7 @@ final class LostRegions {
     private final Setting setting;
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
+    private final @Nullable PromiseBreaker breaker;
     private final List<String> lost;
     private final boolean goesOn;
     private final List<Event> repairedSpans = new ArrayList<>();
@@ -43,11 +46,12 @@ final class LostRegions {
     private long repairedMillis = Long.MAX_VALUE;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
-    LostRegions(World world, Setting setting) {
+    LostRegions(World world, Setting setting, Recorder recorder) {
         this.world = world;
         this.setting = setting;
         goesOn = setting.chores().contains(Chore.GO_ON);
         dice = new SplittableRandom(setting.seed() * 43);
+        breaker = goesOn && setting.seed() % 3 == 0 ? new PromiseBreaker(world, recorder, setting.seed()) : null;
         tools = new SimulatedSalvage(world, SURVIVOR);
         List<String> others = dice.nextBoolean() ? List.of("west", "south") : List.of("south", "west");
         lost = others.subList(0, setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1);
@@ -57,8 +61,10 @@ final class LostRegions {
     void play() {
         for (String region : lost) {
             abandon(region);
+            breakSome();
             if (goesOn && dice.nextInt(3) == 0) {
                 stopHalfWay();
+                breakSome();
             }
             for (int attempt = dice.nextInt(3); attempt > 0; attempt--) {
                 world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
@@ -83,7 +89,7 @@ final class LostRegions {
         return repairedSpans;
     }
 
-    /** What the oracle must know, given every kernel that each vat has been on or was sent to. */
+    /** What the oracle must know, given every kernel that each vat may have been on. */
     Event describe(Map<String, Set<Integer>> kernelsByVat) {
         Set<String> vats = new TreeSet<>();
         kernelsByVat.forEach((vat, kernels) -> {
@@ -96,19 +102,25 @@ final class LostRegions {
 
     /**
      * Comes at rest. An entry whose calls still waited at the last survey stays until the next one. That must find
-     * nothing which anybody waits for.
+     * nothing which anybody waits for, and only those entries are freed before the tables are checked.
      */
     void tidy() {
-        List<Repair> repairs = tools.start().survey(false).repairs().values().stream()
+        Survey.Findings findings = tools.start().survey(false);
+        List<Repair> repairs = findings.repairs().values().stream()
                 .flatMap(List::stream)
                 .toList();
         if (repairs.stream().anyMatch(repair -> !HARMLESS.contains(repair.getClass()))) {
             throw world.failure("the last repair left " + repairs);
         }
-        if (repairs.stream().anyMatch(Repair.Unpin.class::isInstance)) {
-            tools.start().run(false);
-            world.settle();
-        }
+        findings.repairs().forEach((kernel, found) -> {
+            List<Repair> unpins = found.stream().filter(Repair.Unpin.class::isInstance).toList();
+            if (!unpins.isEmpty()) {
+                Repair.Batch batch = new Repair.Batch(
+                        findings.lastBatches().getOrDefault(kernel, 0L), dice.nextLong(1, Long.MAX_VALUE), unpins, false);
+                var _ = world.await(world.operator(SURVIVOR).ask(new AdminRequest.MakeRepairs(kernel, world.map().version(), batch)));
+                world.settle();
+            }
+        });
     }
 
     /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
@@ -137,6 +149,12 @@ final class LostRegions {
                 visitor.await(
                         visitor.await(visitor.lookup(vat, Performer.class)).knock());
             }
+        }
+    }
+
+    private void breakSome() {
+        if (breaker != null) {
+            breaker.breakSome();
         }
     }
 
@@ -171,6 +189,7 @@ final class LostRegions {
             world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
         }
         world.run(Duration.ofMillis(dice.nextInt(1000, 8000)));
+        breakSome();
         heal(lostRegion);
     }
 

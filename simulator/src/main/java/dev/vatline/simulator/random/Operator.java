@@ -138,7 +138,7 @@ final class Operator {
 
     /**
      * Comes once lost regions have been abandoned. Fills in each vat's kernel, which is an abandoned one if no survivor
-     * has it, and every kernel that it was asked to move to.
+     * has it, and every kernel that it may have moved to.
      */
     void finishMoves(Map<String, Integer> homes, Map<String, Set<Integer>> kernelsByVat) {
         if (landlord != null) {

@@ -146,7 +146,7 @@ public final class RandomRun {
     }
 
     private void loseRegions(World world, Operator operator, String mayHaveEnded) {
-        loss = new LostRegions(world, setting);
+        loss = new LostRegions(world, setting, recorder);
         loss.play();
         Map<String, Set<Integer>> kernelsByVat = new HashMap<>();
         homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
@@ -171,7 +171,8 @@ public final class RandomRun {
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Rows digested = new DigestedRows(id, rows);
-                    return Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
+                    Kernel kernel = Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
+                    return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
                 .start();
         started.set(world);

@@ -1,5 +1,7 @@
 package dev.vatline.simulator.random;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
@@ -84,6 +86,22 @@ final class Recorder {
             // The runtime parks a step for any exception, but a call only if its object cannot be read.
             return hasBug && !delivery.isContinuation() ? Turn.parked((Outcome.Failure) turn.outcome()) : turn;
         });
+    }
+
+    /** The promises that vats have made or called for, and that nobody has seen settle. Some of those turns may be lost. */
+    List<Ref> undecidedPromises() {
+        Set<Ref> promises = new LinkedHashSet<>();
+        for (int step = ofClients.nextClearBit(0); step < steps.size(); step = ofClients.nextClearBit(step + 1)) {
+            for (Event event : steps.get(step).events()) {
+                switch (event) {
+                    case Event.Created(Ref made) when made.isPromise() -> promises.add(made);
+                    case Event.Sent sent when sent.result() != null -> promises.add(sent.result());
+                    case Event.Told told -> promises.remove(told.promise());
+                    default -> {}
+                }
+            }
+        }
+        return List.copyOf(promises);
     }
 
     /** Runs a second cluster, and then forgets its leaders. The first one's may yet be retired. */

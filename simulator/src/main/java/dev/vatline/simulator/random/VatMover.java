@@ -50,7 +50,7 @@ final class VatMover {
         }
     }
 
-    /** By vat: every kernel that it was asked to move to. */
+    /** By vat: every kernel that it may have moved to. */
     Map<String, Set<Integer>> destinations() {
         return destinations;
     }
@@ -79,12 +79,14 @@ final class VatMover {
                         return;
                     }
                     int kernel = persists ? anyKernelFor(vat) : dice.nextInt(kernels);
-                    destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
                     var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
                             .whenComplete((entry, error) -> {
                                 world.trace()
                                         .note("moving " + vat + " to kernel " + kernel + " gives "
                                                 + (error == null ? entry : error));
+                                if (!(error instanceof Failure refusal && refusal.type().equals("MoveFailed"))) {
+                                    destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
+                                }
                                 if (error == null
                                         && (entry.kernel() == kernel
                                                 || world.map().retirees().containsKey(kernel)
