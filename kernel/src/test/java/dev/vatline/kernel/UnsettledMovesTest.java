@@ -1,13 +1,13 @@
 package dev.vatline.kernel;
 
-import dev.vatline.wire.Outcome;
-import dev.vatline.kernel.rig.Play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.rig.Wording;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** Bob leaves kernel 1 while something is held up. Random runs do not meet these. */

@@ -25,7 +25,8 @@ final class Deliveries {
                 Ref object = facts.follow(at.event().target()).object();
                 if (object != null
                         && !facts.mayHaveEnded(object)
-                        && !facts.mayBeCut(at) && !facts.mayBeLost(at, at.event().target())) {
+                        && !facts.mayBeCut(at)
+                        && !facts.mayBeLost(at, at.event().target())) {
                     violations.accept(Violation.of(Rule.EXACTLY_ONCE, "{0} never reached {1}", message, object));
                 }
             }

@@ -154,7 +154,8 @@ final class Facts {
         return cutVats.contains(stepOf(at).vat())
                 || follow(at.event.target()).promises().stream()
                         .map(resolutions::get)
-                        .anyMatch(resolution -> resolution != null && cutVats.contains(stepOf(resolution.at).vat()));
+                        .anyMatch(resolution -> resolution != null
+                                && cutVats.contains(stepOf(resolution.at).vat()));
     }
 
     /** Whether a cut or a loss may have broken a reference, as it was held in an event. */

@@ -179,8 +179,10 @@ class OracleTest {
 
         assertThat(broken(cut, turn("bob", sent("m1", ACCOUNT)))).containsExactly(Rule.EXACTLY_ONCE);
         assertThat(broken(cut, turn("ann", sent("m1", ACCOUNT)))).isEmpty();
-        assertThat(broken(cut, turn("cy", resolution), turn("bob", sent("m1", P)))).containsExactly(Rule.EXACTLY_ONCE);
-        assertThat(broken(cut, turn("ann", resolution), turn("bob", sent("m1", P)))).isEmpty();
+        assertThat(broken(cut, turn("cy", resolution), turn("bob", sent("m1", P))))
+                .containsExactly(Rule.EXACTLY_ONCE);
+        assertThat(broken(cut, turn("ann", resolution), turn("bob", sent("m1", P))))
+                .isEmpty();
     }
 
     private static Step failed(Ref promise, Certainty certainty, String cause) {

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.wire.Outcome;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -13,6 +12,7 @@ import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -250,7 +250,10 @@ public final class Places {
             case Resolution.Onward onward -> {
                 Handle next = Handle.of(onward);
                 long host = Names.systemVat(store.kernel());
-                handles.emit(next, Handles.Order.ASIDE, new Frame.Watch(next.name, false, Watcher.of(store.kernel(), host, host)));
+                handles.emit(
+                        next,
+                        Handles.Order.ASIDE,
+                        new Frame.Watch(next.name, false, Watcher.of(store.kernel(), host, host)));
                 handles.drop(next);
             }
         }

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.TreeSet;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Answer;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ public final class Survey extends Tally {
             Map<Integer, List<Repair>> repairs,
             Map<Integer, Long> lastBatches,
             boolean isLast,
-            long strandedReferences, boolean hasLostRequests) {}
+            long strandedReferences,
+            boolean hasLostRequests) {}
 
     private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
 
@@ -212,7 +213,8 @@ public final class Survey extends Tally {
         // A vat that moves meanwhile misses its renewal, which only another survey can show.
         boolean hasRenewed =
                 renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
-        return new Findings(repairs, lastBatches, isLast && !hasRenewed, stranded, hasLostCalls || paths.hasLostHostWaiting());
+        return new Findings(
+                repairs, lastBatches, isLast && !hasRenewed, stranded, hasLostCalls || paths.hasLostHostWaiting());
     }
 
     @Override

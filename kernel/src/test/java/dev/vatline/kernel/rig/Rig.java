@@ -1,6 +1,5 @@
 package dev.vatline.kernel.rig;
 
-import java.util.function.Consumer;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Several bare kernels in one thread, with no log, replication or runtime beneath or above them. */

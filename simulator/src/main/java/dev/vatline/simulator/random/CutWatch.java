@@ -15,7 +15,8 @@ record CutWatch(Recorder recorder) {
         return (Kernel) Proxy.newProxyInstance(
                 Kernel.class.getClassLoader(), new Class<?>[] {Kernel.class}, (_, method, arguments) -> {
                     boolean givesObserver = method.getName().equals("observe");
-                    return call(kernel, method, givesObserver ? new Object[] {around((Observer) arguments[0])} : arguments);
+                    return call(
+                            kernel, method, givesObserver ? new Object[] {around((Observer) arguments[0])} : arguments);
                 });
     }
 

@@ -1,9 +1,8 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.kernel.order.Survey;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loses regions in a random run, and abandons their kernels. A lost region is only cut off, so it runs on, and it may
@@ -106,18 +106,22 @@ final class LostRegions {
      */
     void tidy() {
         Survey.Findings findings = tools.start().survey(false);
-        List<Repair> repairs = findings.repairs().values().stream()
-                .flatMap(List::stream)
-                .toList();
+        List<Repair> repairs =
+                findings.repairs().values().stream().flatMap(List::stream).toList();
         if (repairs.stream().anyMatch(repair -> !HARMLESS.contains(repair.getClass()))) {
             throw world.failure("the last repair left " + repairs);
         }
         findings.repairs().forEach((kernel, found) -> {
-            List<Repair> unpins = found.stream().filter(Repair.Unpin.class::isInstance).toList();
+            List<Repair> unpins =
+                    found.stream().filter(Repair.Unpin.class::isInstance).toList();
             if (!unpins.isEmpty()) {
                 Repair.Batch batch = new Repair.Batch(
-                        findings.lastBatches().getOrDefault(kernel, 0L), dice.nextLong(1, Long.MAX_VALUE), unpins, false);
-                var _ = world.await(world.operator(SURVIVOR).ask(new AdminRequest.MakeRepairs(kernel, world.map().version(), batch)));
+                        findings.lastBatches().getOrDefault(kernel, 0L),
+                        dice.nextLong(1, Long.MAX_VALUE),
+                        unpins,
+                        false);
+                var _ = world.await(world.operator(SURVIVOR)
+                        .ask(new AdminRequest.MakeRepairs(kernel, world.map().version(), batch)));
                 world.settle();
             }
         });

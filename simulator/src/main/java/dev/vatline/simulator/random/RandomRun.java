@@ -171,7 +171,8 @@ public final class RandomRun {
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Rows digested = new DigestedRows(id, rows);
-                    Kernel kernel = Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
+                    Kernel kernel =
+                            Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
                 .start();

@@ -1,7 +1,5 @@
 package dev.vatline.simulator.random;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
@@ -14,9 +12,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**

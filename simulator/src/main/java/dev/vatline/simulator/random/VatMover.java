@@ -84,8 +84,11 @@ final class VatMover {
                                 world.trace()
                                         .note("moving " + vat + " to kernel " + kernel + " gives "
                                                 + (error == null ? entry : error));
-                                if (!(error instanceof Failure refusal && refusal.type().equals("MoveFailed"))) {
-                                    destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
+                                if (!(error instanceof Failure refusal
+                                        && refusal.type().equals("MoveFailed"))) {
+                                    destinations
+                                            .computeIfAbsent(vat, _ -> new HashSet<>())
+                                            .add(kernel);
                                 }
                                 if (error == null
                                         && (entry.kernel() == kernel

@@ -1,20 +1,20 @@
 package dev.vatline.simulator.abandon;
 
-import dev.vatline.kernel.store.Space;
-import dev.vatline.base.Names;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,7 +121,8 @@ class FindingSurvivorsTest {
         Book keeper = site.book("keeper", 1);
         site.move("book", 6);
         try (Client maker = site.clientOn(1)) {
-            maker.await(maker.lookup("keeper", Book.class).keep(maker.await(maker.lookup("book", Book.class).another())));
+            maker.await(maker.lookup("keeper", Book.class)
+                    .keep(maker.await(maker.lookup("book", Book.class).another())));
         }
         site.move("book", 3);
         site.abandonTheSouth();

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.abandon;
 
-import dev.vatline.simulator.Shards;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
@@ -13,6 +12,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;

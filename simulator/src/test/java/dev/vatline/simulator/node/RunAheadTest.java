@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -36,6 +37,9 @@ class RunAheadTest {
     interface Station extends Remote {
         /** Counts a visit, and goes on to the rest. The last station returns its count. */
         Promise<Integer> visit(List<Station> rest);
+
+        /** Visits one station until a time, and another from then on. */
+        Promise<Integer> visitEither(long untilMillis, Station early, Station late);
 
         /** Writes this many large rows, over any that there are. */
         Promise<Integer> fill(int rows, String letter);
@@ -53,6 +57,11 @@ class RunAheadTest {
         public Promise<Integer> visit(List<Station> rest) {
             visits++;
             return rest.isEmpty() ? Promise.of(visits) : rest.getFirst().visit(rest.subList(1, rest.size()));
+        }
+
+        @Override
+        public Promise<Integer> visitEither(long untilMillis, Station early, Station late) {
+            return (now().toEpochMilli() < untilMillis ? early : late).visit(List.of());
         }
 
         @Override
@@ -206,6 +215,39 @@ class RunAheadTest {
         doomed.forEach(SimulatedNode::destroy);
         first.crash();
         first.restart();
+        world.run(Duration.ofSeconds(12));
+
+        AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
+        assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
+
+        assertThat(client.await(west.get(2).visits()))
+                .as("only the warming visit")
+                .isEqualTo(1);
+    }
+
+    /** The turn runs again under a new leader and visits another station, while kernel 5 is cut off from kernel 4. */
+    @Test
+    @ExpectedToFail("only the abandoned kernel knew that the batch was dead, so its neighbour takes it as final")
+    void whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour() {
+        warm();
+        Station east = create(client, 0);
+        SimulatedNode first = world.leaderOf(4);
+        List<SimulatedNode> doomed = holdersOf(4);
+        var _ = client.await(west.get(1).visitEither(0, west.get(2), east));
+        world.settle();
+        Cut lost = loseNextBatchOf(4);
+        var answer = west.get(1).visitEither(world.now().toEpochMilli() + 500, west.get(2), east);
+        world.run(Duration.ofMillis(100));
+        world.network()
+                .partition(
+                        doomed.stream().map(SimulatedNode::host).toList(),
+                        holdersOf(5).stream().map(SimulatedNode::host).toList());
+        first.crash();
+        world.run(Duration.ofSeconds(1));
+        lost.mend();
+        first.restart();
+        assertThat(client.await(answer)).as("the visits in the east").isEqualTo(2);
+        doomed.forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(12));
 
         AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
