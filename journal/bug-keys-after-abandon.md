@@ -10,6 +10,3 @@ Taking such an old loss as long past would refuse nothing, but nothing says how 
 **Cost.** After the upgrade, such a cluster refuses those keys for one key's lifetime, unless an operator runs `abandon --forget-keys`.
 
 **Test.** `PlainCallTest`, and `AbandonTest.theWaitForLostKeysStartsWithTheFirstRefusalIfNothingStartedIt`.
-
-**Not fixed.** If a lost key's call still waits in a survivor a key's lifetime after the repairs, a retry is accepted, and both run. Nothing in a waiting call says that it had a key.
-`LongWaitsTest.aLostKeyIsRefusedForAsLongAsItsCallWaits` is expected to fail.

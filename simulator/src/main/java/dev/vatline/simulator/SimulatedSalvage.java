@@ -63,10 +63,12 @@ public final class SimulatedSalvage implements Salvage.Tools {
 
     @Override
     public List<String> relist(List<Integer> heirs) {
-        if (client == null) {
-            client = world.client(region);
-        }
-        return client.await(client.frontDesk().relist(heirs));
+        return client().await(client().frontDesk().relist(heirs));
+    }
+
+    @Override
+    public void holdLostKeys(boolean isHeld) {
+        client().await(client().frontDesk().holdLostKeys(isHeld));
     }
 
     @Override
@@ -80,5 +82,12 @@ public final class SimulatedSalvage implements Salvage.Tools {
         if (stopsEarly) {
             throw new Interrupted();
         }
+    }
+
+    private Client client() {
+        if (client == null) {
+            client = world.client(region);
+        }
+        return client;
     }
 }

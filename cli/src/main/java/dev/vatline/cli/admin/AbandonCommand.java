@@ -160,6 +160,13 @@ public final class AbandonCommand implements Callable<Integer> {
         }
 
         @Override
+        public void holdLostKeys(boolean isHeld) {
+            try (Client client = Client.connect(options.inRegion(null))) {
+                client.await(client.frontDesk().holdLostKeys(isHeld));
+            }
+        }
+
+        @Override
         public void pause(Duration time) {
             System.err.println("Waiting for the moves that are under way.");
             LockSupport.parkNanos(time.toNanos());

@@ -87,8 +87,10 @@ public final class LostFrames {
     /** What a frame would tell the maker of a call, or null. Any other holder was given the result, and that is a look. */
     private static @Nullable Outcome outcomeForCaller(Frame frame) {
         return switch (frame) {
-            case Frame.Resolved resolved when resolved.holder() != Names.NONE -> resolved.answer().outcome();
-            case MoveFrame.Told told when told.ticket() == told.promise() -> told.answer().outcome();
+            case Frame.Resolved resolved
+            when resolved.holder() != Names.NONE -> resolved.answer().outcome();
+            case MoveFrame.Told told
+            when told.ticket() == told.promise() -> told.answer().outcome();
             default -> null;
         };
     }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Frees the surviving kernels from those that the map has abandoned, while they run. It blocks. It can be stopped
@@ -28,11 +29,17 @@ public final class Salvage {
     private static final int MOST_SURVEYS = 20;
     private static final int MOST_PAUSES = 30;
     private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final String HELD_KEYS =
+            "some requests of the lost kernels still wait in survivors, so KeyLost does not end"
+                    + " by itself. It ends a key's lifetime after a `vatline abandon` that finds none, or with --forget-keys";
 
     /** What a salvage needs besides an operator's requests. */
     public interface Tools extends Backup.Waiter {
         /** Calls {@code FrontDesk.relist}, and returns its result. */
         List<String> relist(List<Integer> heirs);
+
+        /** Calls {@code FrontDesk.holdLostKeys}, and awaits it. */
+        void holdLostKeys(boolean isHeld);
 
         void pause(Duration time);
 
@@ -82,10 +89,16 @@ public final class Salvage {
                     .filter(Repair.Answer.class::isInstance)
                     .count();
             if (findings.isLast()) {
+                if (!map.heirs().isEmpty()) {
+                    tools.holdLostKeys(findings.hasLostRequests());
+                }
                 AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
                 Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
                 // A kernel with the old map would still look for names in the lost shards.
                 reachAll(false);
+                if (findings.hasLostRequests()) {
+                    notes = Stream.concat(notes.stream(), Stream.of(HELD_KEYS)).toList();
+                }
                 return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
             }
         }

@@ -29,7 +29,7 @@ public interface Host extends FrontDesk {
     Promise<Integer> locate(String name);
 
     /** At the name's shard: whether its vat waits to be built beside {@code origin}'s, directly or through others. */
-    Promise<Boolean> leadsTo(String origin, String name, int hops);
+    Promise<Boolean> leadsTo(String origin, String name, String passed, int hops);
 
     /** At the name's shard. */
     Promise<Void> unregister(String name, Reach reach);
@@ -67,6 +67,9 @@ public interface Host extends FrontDesk {
     /** At every shard. */
     Promise<Void> forgetLostKeysOfShard();
 
+    /** At every kernel. */
+    Promise<Void> holdOwnLostKeys(boolean isHeld);
+
     /** At the shard of the references' names. */
     Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references);
 
@@ -103,7 +106,7 @@ public interface Host extends FrontDesk {
     /** At the program's shard: sends its present state to one kernel. */
     Promise<Void> push(String program, int kernel, boolean withJars);
 
-    /** At every kernel. This and the next three are parts of {@link #relist}. */
+    /** At every kernel. This and the next four are parts of {@link #relist}. */
     Promise<List<String>> relistOwn(List<Integer> heirs);
 
     Promise<List<String>> relistVats(List<Integer> heirs, long afterId);
@@ -111,6 +114,8 @@ public interface Host extends FrontDesk {
     Promise<List<String>> relistProgram(String program, int heir);
 
     Promise<List<String>> unlistLost(String from);
+
+    Promise<List<String>> endLostChanges(List<Integer> heirs);
 
     /** At the heir of the name's shard, as are the next three. */
     Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel);

@@ -38,6 +38,10 @@ interface HostSteps {
 
     Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted);
 
+    Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs);
+
+    Promise<List<String>> changesEnded();
+
     Remote findNow(String name, Reach reach);
 
     Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);

@@ -14,13 +14,28 @@ import org.jspecify.annotations.Nullable;
  */
 record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     private static final String REMEDY =
-            " This lasts until its keys would have expired, or an operator runs `vatline abandon --forget-keys`";
+            " This lasts until its keys are known to have expired, or an operator runs `vatline abandon --forget-keys`";
+
+    /** The expiry while some of the requests have not finished, and so their keys' lifetimes have not begun. */
+    private static final Instant HELD = Instant.parse("9999-01-01T00:00:00Z");
 
     /** Starts the wait, for the kernels that have just been abandoned, or were by a release that had no such wait. */
     void start() {
         abandoned()
                 .filter(kernel -> !expiries.containsKey(kernel))
                 .forEach(kernel -> expiries.put(kernel, now.plus(hosts.keyLifetime())));
+    }
+
+    /** Stops the wait from ending, or starts it again if it was stopped. */
+    void hold(boolean isHeld) {
+        abandoned().forEach(kernel -> {
+            Instant expiry = expiries.get(kernel);
+            if (isHeld && !Instant.EPOCH.equals(expiry)) {
+                expiries.put(kernel, HELD);
+            } else if (HELD.equals(expiry)) {
+                expiries.put(kernel, now.plus(hosts.keyLifetime()));
+            }
+        });
     }
 
     void forget() {
@@ -58,6 +73,7 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
         Instant expiry = expiries.get(kernel);
         long lifetimeMillis = hosts.keyLifetime().toMillis();
         return expiry == null
+                || expiry.equals(HELD)
                 || !hosts.scope().delivery().hasElapsed(expiry.toEpochMilli() - lifetimeMillis, lifetimeMillis);
     }
 

@@ -13,7 +13,6 @@ import java.util.Optional;
  */
 record Neighbours(Shard shard) {
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
-    private static final int LONGEST_RING = 1000;
 
     Remote await(Promise<Integer> kernel, Order order) {
         shard.neighbours().put(order.name(), order.beside().orElseThrow());
@@ -31,16 +30,20 @@ record Neighbours(Shard shard) {
                 && isInRing.get().get()) {
             throw new Refusals.NoSuchVat(order.beside().orElseThrow());
         }
-        return lookLater(kernel, order, Optional.of(leadsTo(order.name(), order.name(), 0)));
+        return lookLater(kernel, order, Optional.of(leadsTo(order.name(), order.name(), order.name(), 0)));
     }
 
-    /** Of a ring's searches, only that of its last name goes round. So a long chain does not search itself once for each link. */
-    Promise<Boolean> leadsTo(String origin, String name, int hops) {
+    /**
+     * Of a ring's searches, only that of its last name goes round. So a long chain does not search itself once for each link.
+     *
+     * @param passed a name on the way, taken anew at each power of two. A search that meets it again is in a ring of others.
+     */
+    Promise<Boolean> leadsTo(String origin, String name, String passed, int hops) {
         String next = shard.neighbours().get(name);
-        if (next == null || next.compareTo(origin) >= 0 || hops == LONGEST_RING) {
+        if (next == null || next.compareTo(origin) >= 0 || next.equals(passed)) {
             return Promise.of(origin.equals(next));
         }
-        return shard.hosts().shardOf(next).leadsTo(origin, next, hops + 1);
+        return shard.hosts().shardOf(next).leadsTo(origin, next, Integer.bitCount(hops) == 1 ? next : passed, hops + 1);
     }
 
     private Remote lookLater(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing) {

@@ -217,6 +217,16 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Void> holdLostKeys(boolean isHeld) {
+        requireAdministrator("abandon kernels");
+        // The heirs of lost shards are not shards yet.
+        var parts = hosts().liveKernels()
+                .mapToObj(kernel -> hosts().at(kernel).holdOwnLostKeys(isHeld))
+                .toList();
+        return after(parts).allKept(parts);
+    }
+
+    @Override
     public Promise<Void> forgetLostKeys() {
         requireAdministrator("abandon kernels");
         var parts = hosts().askEveryShard(Host::forgetLostKeysOfShard);
@@ -226,6 +236,16 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     @Override
     public Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
         return relisting().unlistEverywhere(relisted);
+    }
+
+    @Override
+    public Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs) {
+        return relisting().endChangesEverywhere(unlisted, heirs);
+    }
+
+    @Override
+    public Promise<List<String>> changesEnded() {
+        return Promise.of(List.of());
     }
 
     @Override

@@ -38,10 +38,11 @@ record Relisting(
         List<Promise<List<String>>> parts = new ArrayList<>();
         hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.relistOwn(heirs)));
         Promise<List<String>> relisted = join(parts);
-        return waits.after(relisted).unlistEverywhere(relisted);
+        Promise<List<String>> unlisted = waits.after(relisted).unlistEverywhere(relisted);
+        return waits.after(unlisted).endChangesEverywhere(unlisted, heirs);
     }
 
-    /** This comes last. A listing that names a lost kernel may be all that keeps alive the root of a vat that has left it. */
+    /** This comes after all names. A listing that names a lost kernel may be all that keeps alive the root of a vat that has left it. */
     Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
         if (!relisted.succeeded()) {
             return relisted;
@@ -49,6 +50,34 @@ record Relisting(
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(relisted));
         hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.unlistLost("")));
         return join(parts);
+    }
+
+    /** An heir knows a program's version only once every kernel has told it. */
+    Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs) {
+        if (!unlisted.succeeded()) {
+            return unlisted;
+        }
+        List<Promise<List<String>>> parts = new ArrayList<>(List.of(unlisted));
+        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.endLostChanges(heirs)));
+        return join(parts);
+    }
+
+    /**
+     * Fetches each program again whose shard was lost in the middle of a change. This kernel then switches if another has,
+     * and otherwise drops the staged version. A jar that no longer loads must not stop the repairs.
+     */
+    Promise<List<String>> endLostChanges(List<Integer> heirs) {
+        List<Promise<Void>> fetches = new ArrayList<>();
+        for (Table.Row<String, Installation> program :
+                installed.read(installed.all(), MOST_PROGRAMS).rows()) {
+            int heir = heirs.get(hosts.shardNumber(program.key()));
+            if (heir >= 0 && program.value().staged().isPresent()) {
+                fetches.add(hosts.at(heir).subscribe(program.key(), hosts.ownKernel()));
+            }
+        }
+        return fetches.isEmpty()
+                ? Promise.of(List.of())
+                : waits.after(fetches, null).changesEnded();
     }
 
     Promise<List<String>> own(List<Integer> heirs) {

@@ -157,6 +157,13 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Void> holdOwnLostKeys(boolean isHeld) {
+        requireHost();
+        lostKeys().hold(isHeld);
+        return Promise.done();
+    }
+
+    @Override
     public Promise<Ticket> newTicket() {
         long number = uniqueId();
         // A ticket stands in for a key, so it stays no longer than one, unless an upload would then have too little
@@ -364,8 +371,8 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<Boolean> leadsTo(String origin, String name, int hops) {
-        return new Neighbours(shard()).leadsTo(origin, name, hops);
+    public Promise<Boolean> leadsTo(String origin, String name, String passed, int hops) {
+        return new Neighbours(shard()).leadsTo(origin, name, passed, hops);
     }
 
     @Override
@@ -518,6 +525,12 @@ public final class SystemObject extends Reception {
     public Promise<List<String>> unlistLost(String from) {
         requireHost();
         return relisting().unlistLost(from);
+    }
+
+    @Override
+    public Promise<List<String>> endLostChanges(List<Integer> heirs) {
+        requireHost();
+        return relisting().endLostChanges(heirs);
     }
 
     @Override

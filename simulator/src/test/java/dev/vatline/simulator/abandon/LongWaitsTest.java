@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
@@ -15,8 +16,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost shard's request still waits in a survivor when the repairs have ended. */
 class LongWaitsTest {
@@ -46,13 +47,8 @@ class LongWaitsTest {
     }
 
     @Test
-    @ExpectedToFail("nothing says that a waiting call had a key, so the refusals end a lifetime after the repairs")
     void aLostKeyIsRefusedForAsLongAsItsCallWaits() {
-        Site site = new Site(World.plan()
-                .nodesPerRegion(1)
-                .replicas(1)
-                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, KEY_LIFETIME.toMillis()))
-                .start());
+        Site site = withShortKeys();
         String name = site.nameInShard(0);
         Book book = site.book(name, 0);
         // The messages are ["whenOpen"] and ["write", "paid"].
@@ -69,6 +65,63 @@ class LongWaitsTest {
         site.world.settle();
 
         assertThat(site.client.await(book.write("last"))).containsExactly("paid", "last");
+    }
+
+    @Test
+    void theRefusalsEndALifetimeAfterACommandHasFoundThatNothingWaits() {
+        Site site = withShortKeys();
+        String name = site.nameInShard(0);
+        Book book = site.book(name, 0);
+        List<Packed> whenOpen = List.of(message("81687768656e4f70656e"));
+        Supplier<Promise<?>> call = () -> site.client.frontDesk().callOnce(site.nameInShard(2), "same", name, whenOpen);
+        site.client.await(call.get());
+        site.world.settle();
+        assertThat(site.abandonTheSouth().notes()).anyMatch(note -> note.contains("KeyLost"));
+        site.world.run(KEY_LIFETIME.multipliedBy(2));
+        assertThat(site.failureOf(call.get())).isEqualTo("KeyLost");
+        book.open();
+        site.world.settle();
+
+        assertThat(site.repair().notes()).isEmpty();
+
+        assertThat(site.failureOf(call.get())).isEqualTo("KeyLost");
+        site.world.run(KEY_LIFETIME.plusSeconds(1));
+        assertThat(site.failureOf(call.get())).isEmpty();
+    }
+
+    @Test
+    void aLostSessionsNameIsRefusedWhileItsCallWaitsUnlessAnOperatorForgetsIt() {
+        Site site = withShortKeys();
+        String name = site.nameInShard(0);
+        site.book(name, 0);
+        Client payer = site.world
+                .clientProcess(
+                        "payer", "south", options -> options.named("payer").onKernel(2))
+                .client();
+        var _ = payer.await(payer.lookup(name, Book.class)).whenOpen().write("paid");
+        site.world.settle();
+        site.abandonTheSouth();
+        site.world.run(KEY_LIFETIME.multipliedBy(2));
+
+        Client early = site.world
+                .clientProcess("early", "east", options -> options.named("payer"))
+                .client();
+        assertThat(site.failureOf(early.list("", "", 1))).isEqualTo("KeyLost");
+
+        site.client.await(site.client.frontDesk().forgetLostKeys());
+        site.repair();
+        Client late = site.world
+                .clientProcess("late", "east", options -> options.named("payer"))
+                .client();
+        assertThat(site.failureOf(late.list("", "", 1))).isEmpty();
+    }
+
+    private static Site withShortKeys() {
+        return new Site(World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, KEY_LIFETIME.toMillis()))
+                .start());
     }
 
     private static Packed message(String hex) {

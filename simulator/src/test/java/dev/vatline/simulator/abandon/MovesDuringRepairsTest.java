@@ -34,6 +34,11 @@ class MovesDuringRepairsTest {
             }
 
             @Override
+            public void holdLostKeys(boolean isHeld) {
+                site.tools.holdLostKeys(isHeld);
+            }
+
+            @Override
             public void pause(Duration time) {
                 world.run(time);
             }

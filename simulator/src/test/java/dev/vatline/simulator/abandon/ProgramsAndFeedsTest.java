@@ -9,8 +9,10 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.simulator.programs.Till;
+import dev.vatline.simulator.programs.second.Refunding;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +63,31 @@ class ProgramsAndFeedsTest {
 
         assertThat(client.await(rollback).version()).isOne();
         assertThat(client.await(near.version())).startsWith("first");
+    }
+
+    /** The program's shard is lost before, in or after either round. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60, 100, 140, 180, 220, 300})
+    void everySurvivorRunsOneVersionAfterAnUpgradeHasLostItsShard(int lostMillis) {
+        String program = site.nameInShard(2);
+        Blueprint shop = Blueprint.of("Shop").fromProgram(program);
+        client.await(client.frontDesk().deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        List<Refunding> tills = List.of(
+                client.await(client.create("east", Refunding.class, shop.onKernel(0))),
+                client.await(client.create("west", Refunding.class, shop.onKernel(1))));
+        var _ = client.frontDesk().deploy(program, ShopJars.SECOND, Intent.UPGRADE_WITH_REMOVALS, Optional.empty());
+        site.world.run(Duration.ofMillis(lostMillis));
+        site.freeze("south", "west");
+        site.world.run(Duration.ofSeconds(1));
+
+        site.abandonTheSouth();
+
+        boolean isUpgraded =
+                client.await(client.frontDesk().programs()).getFirst().digest().equals(Jar.digest(ShopJars.SECOND));
+        for (Refunding till : tills) {
+            assertThat(client.await(till.version())).startsWith(isUpgraded ? "second" : "first");
+            assertThat(site.failureOf(till.refund(1))).isEqualTo(isUpgraded ? "" : "UnknownMethod");
+        }
     }
 
     @Test

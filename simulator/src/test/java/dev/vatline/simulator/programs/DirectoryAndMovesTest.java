@@ -16,11 +16,15 @@ import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Promises;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Kernel 0 is in the east, 1 in the west and 2 in the south. The names a1 and b3 are in the shard of kernel 0. */
@@ -95,6 +99,35 @@ class DirectoryAndMovesTest {
         assertThat(first.failure()).map(Failure::type).contains("NoSuchVat");
         assertThat(second.failure()).map(Failure::type).contains("NoSuchVat");
         assertThat(client.await(client.list("", "", 10))).isEmpty();
+    }
+
+    /** One more vat waits beside the ring, and its search must end too. */
+    @Test
+    void aRingOfOverAThousandVatsThatAreEachMadeBesideTheNextFails() {
+        List<String> names = IntStream.range(0, 4000)
+                .mapToObj("a%04d"::formatted)
+                .filter(name -> Shards.numberOf(name, world) == 0)
+                .limit(1100)
+                .toList();
+        Client western = world.client("west");
+        String inWest = nameInShardOfKernel(1);
+        western.kernel();
+        world.settle();
+        world.isolate("west");
+        List<Promise<Box>> made = new ArrayList<>();
+        String next = inWest;
+        for (String name : names.reversed()) {
+            made.add(Promise.of(client.create(name, Box.class, EMPTY.beside(next))));
+            next = name;
+        }
+        made.add(Promise.of(western.create(inWest, Box.class, EMPTY.beside(next))));
+        made.add(Promise.of(client.create("z", Box.class, EMPTY.beside(next))));
+        world.run(Duration.ofSeconds(1));
+        world.heal();
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(made).allMatch(box -> box.failure().map(Failure::type).equals(Optional.of("NoSuchVat")));
+        world.settle();
     }
 
     /** More than a window of its changes is always on the way. */

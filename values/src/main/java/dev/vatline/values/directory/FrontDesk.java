@@ -96,6 +96,12 @@ public interface FrontDesk extends Remote {
      */
     Promise<List<String>> relist(List<Integer> heirs);
 
+    /**
+     * Keeps {@code KeyLost} from ending, since some requests of abandoned kernels have not finished, or lets it end a key's
+     * lifetime from now. It does not undo {@link #forgetLostKeys}.
+     */
+    Promise<Void> holdLostKeys(boolean isHeld);
+
     /** Stops refusing, with {@code KeyLost}, the keys and sessions that abandoned kernels may have had. */
     Promise<Void> forgetLostKeys();
 }
