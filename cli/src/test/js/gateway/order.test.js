@@ -85,3 +85,17 @@ test("no call runs after one that the end of its socket has failed", async (t) =
   await sleep(500);
   assert.deepEqual([...(await kept.account.items())], ["one"]);
 });
+
+test("a decision is answered only once it is saved", async (t) => {
+  const vats = session(t);
+  const play = await vats.lookup("play-0").fresh();
+  const resolver = await play.resolver();
+  /** @type {string[]} */
+  const answers = [];
+  play.add("before");
+  await Promise.all([
+    vats.saved().then(() => answers.push("earlier calls")),
+    resolver.resolve("approved").then(() => answers.push("decision")),
+  ]);
+  assert.deepEqual(answers, ["earlier calls", "decision"]);
+});

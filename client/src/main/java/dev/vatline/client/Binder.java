@@ -64,6 +64,22 @@ final class Binder {
         return bound;
     }
 
+    /** Has the operator told of each refused call whose result was ignored, by a one-way call that fails in the same way. */
+    void listIgnoredRefusals() {
+        while (leases.has(2)) {
+            Outcome.Failure refusal = holdings.takeIgnoredRefusal();
+            if (refusal == null) {
+                return;
+            }
+            var make = new Act.MakePromise(leases.fresh(Names.Kind.PROMISE), leases.fresh(Names.Kind.RESOLVER));
+            List<Act> acts = List.of(
+                    make,
+                    new Act.Resolve(make.resolver(), refusal),
+                    new Act.Send(make.promise(), Value.EMPTY, Names.NONE));
+            outbox.add(acts, null, null, 3 * SMALL_ACT_BYTES + refusal.sizeBytes(), _ -> {});
+        }
+    }
+
     private boolean hasNames(int count) {
         if (!leases.has(count)) {
             askForNames();
@@ -292,8 +308,8 @@ final class Binder {
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
+                holdings.noteRefused(call.result(), failure);
                 call.result().settle(failure);
-
             } else if (step instanceof Draft.AwaitRoom room) {
                 holdings.unbind(room.promise());
             } else if (step instanceof Draft.MakePromise(Held promise, Held resolver)) {

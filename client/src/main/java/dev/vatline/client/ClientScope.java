@@ -21,6 +21,8 @@ final class ClientScope implements Scope {
     /** The host of the session's kernel, which is the only one that a client calls. */
     final Held host;
 
+    final LateSends late = new LateSends();
+
     private final Environment.Threads threads;
 
     @SuppressWarnings("ThreadLocalUsage") // A thread can be in a block of one client while it calls another.
@@ -33,6 +35,17 @@ final class ClientScope implements Scope {
         holdings = new Holdings(this, threads.collects(), random);
         exports = new ExportedObjects(holdings);
         host = holdings.make(Names.Kind.OBJECT);
+    }
+
+    /** Runs a task whose requests count as another caller's. */
+    void runAs(Caller other, Runnable task) {
+        Caller own = callers.get();
+        callers.set(other);
+        try {
+            task.run();
+        } finally {
+            callers.set(own);
+        }
     }
 
     Caller caller() {
@@ -87,6 +100,7 @@ final class ClientScope implements Scope {
         if (!(outcome instanceof Outcome.Failure failure)) {
             return outcome;
         }
+        late.hear(held);
         if (held.claim.endUnseen(Held.Look.SEEN)) {
             intake.submit(new Work.Seen(held));
         }
@@ -165,6 +179,9 @@ final class ClientScope implements Scope {
         Outcome.Failure closed = intake.submit(draft);
         if (closed == null) {
             return null;
+        }
+        if (!closed.equals(ClientFailures.CLOSED)) {
+            late.add(draft);
         }
         draft.breakResults(closed.asNotRun());
         return closed.asNotRun();

@@ -9,6 +9,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +41,11 @@ final class Holdings {
     private final Map<Long, Held.Claim> claims = new ConcurrentHashMap<>();
     private final AtomicLong aliases = new AtomicLong();
     private final ArrayDeque<Debt> debts = new ArrayDeque<>();
+
+    /** The results of refused requests, which the kernel never had, until the program looks at them or lets them go. */
+    private final Map<Held.Claim, Outcome.Failure> refused = new LinkedHashMap<>();
+
+    private final ArrayDeque<Outcome.Failure> ignoredRefusals = new ArrayDeque<>();
     private int fewestClaims;
     private boolean owesLooks;
 
@@ -87,6 +93,10 @@ final class Holdings {
 
     /** Gives the name back. The handle stays usable if it can be bound again. */
     void retire(Held.Claim claim) {
+        Outcome.Failure refusal = refused.remove(claim);
+        if (refusal != null && claim.endUnseen(Held.Look.NEEDLESS)) {
+            ignoredRefusals.add(refusal);
+        }
         if (claim.times > 0) {
             boolean isUnseen = claim.endUnseen(Held.Look.ABANDONED);
             owesLooks |= claim.look != Held.Look.NEEDLESS;
@@ -106,6 +116,7 @@ final class Holdings {
 
     /** Gives back each result of which the kernel must hear whether the program looked. The unsettled ones fail. */
     void retireResults(Outcome.Failure reason) {
+        List.copyOf(refused.keySet()).stream().filter(claim -> claim.times == 0).forEach(this::retire);
         for (Held.Claim claim : claims.values()) {
             if (claim.look != Held.Look.NEEDLESS) {
                 retire(claim);
@@ -115,6 +126,17 @@ final class Holdings {
                 }
             }
         }
+    }
+
+    void noteRefused(Held result, Outcome.Failure failure) {
+        if (result.claim.look == Held.Look.UNSEEN) {
+            refused.put(result.claim, failure);
+        }
+    }
+
+    /** The failure of a refused request whose result was let go unseen, or null. */
+    Outcome.@Nullable Failure takeIgnoredRefusal() {
+        return ignoredRefusals.poll();
     }
 
     /** Whether a release that has yet to be taken says if the program looked at a result. */

@@ -360,6 +360,7 @@ final class Incarnation implements Line.Owner {
                 release();
             }
         }
+        binder.listIgnoredRefusals();
         boolean mayRequest = previews.allowsRequests();
         while ((mayRequest && outbox.hasUnsent()) || (!holdsEvents && receipts.isOwed(due))) {
             List<FromClient> packet = mayRequest ? outbox.takePacket() : new ArrayList<>();

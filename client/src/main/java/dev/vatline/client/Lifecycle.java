@@ -78,7 +78,7 @@ final class Lifecycle {
         if (isClosed.getAndSet(true)) {
             return;
         }
-        if (session.lostWork()) {
+        if (session.lostWork() || session.scope.late.isAnyUnheard()) {
             Outcome.Failure reason = session.ended.join();
             throw Outcomes.toFailure(ClientFailures.unknown(
                     "NotSaved",

@@ -128,7 +128,18 @@ public final class Relay {
 
     /** Tells when all that was sent is saved or refused: with null, or with why the session ended first. */
     public void whenSaved(Consumer<@Nullable Failure> then) {
-        var barrier = new Work.Barrier(new Caller(), new CompletableFuture<>());
+        whenSaved(new Caller(), then);
+    }
+
+    /** Sends something that has no result, and tells when it is saved: with null, or with why it may not be. */
+    public void confirm(Runnable send, Consumer<@Nullable Failure> then) {
+        Caller caller = new Caller();
+        session.scope.runAs(caller, send);
+        whenSaved(caller, then);
+    }
+
+    private void whenSaved(Caller caller, Consumer<@Nullable Failure> then) {
+        var barrier = new Work.Barrier(caller, new CompletableFuture<>());
         Outcome.Failure closed = session.scope.intake.submit(barrier);
         if (closed != null) {
             barrier.saved().completeExceptionally(Outcomes.toFailure(closed));

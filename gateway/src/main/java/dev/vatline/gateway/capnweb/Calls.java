@@ -78,12 +78,12 @@ final class Calls {
             follow(result, relay.traced(traced, () -> References.call(reference, method, arguments)));
         } else if (target instanceof Resolver<?> resolver) {
             Object value = arguments.isEmpty() ? null : arguments.getFirst();
-            switch (method) {
-                case "resolve" -> ((Resolver<Object>) resolver).resolve(value == null ? Promise.done() : value);
-                case "reject" -> resolver.reject(Guests.thrown(value));
+            Runnable decision = switch (method) {
+                case "resolve" -> () -> ((Resolver<Object>) resolver).resolve(value == null ? Promise.done() : value);
+                case "reject" -> () -> resolver.reject(Guests.thrown(value));
                 default -> throw unknownMethod("a resolver", method, "resolve and reject");
-            }
-            nothing(result);
+            };
+            relay.confirm(decision, failure -> saved(result, failure));
         } else {
             throw Problems.notCallable("the target of the call is not an object");
         }
@@ -107,13 +107,7 @@ final class Calls {
             }
             case "saved" -> {
                 slots.letGo(whole.mentioned());
-                dispatcher.whenSent(() -> relay.whenSaved(failure -> {
-                    if (failure == null) {
-                        nothing(result);
-                    } else {
-                        slots.fail(result, failure);
-                    }
-                }));
+                dispatcher.whenSent(() -> relay.whenSaved(failure -> saved(result, failure)));
             }
             default -> {
                 slots.letGo(whole.mentioned());
@@ -147,6 +141,14 @@ final class Calls {
 
     private void hold(Slot result, Expression expression) {
         slots.decide(result, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+    }
+
+    private void saved(Slot result, @Nullable Failure failure) {
+        if (failure == null) {
+            nothing(result);
+        } else {
+            slots.fail(result, failure);
+        }
     }
 
     private void nothing(Slot result) {

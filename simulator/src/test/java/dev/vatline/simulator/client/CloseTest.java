@@ -15,6 +15,10 @@ import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that has closed leaves nothing behind, whatever happens to its kernel's leader meanwhile. */
@@ -156,6 +160,52 @@ class CloseTest {
         ClientTestBase.assertFails(client::awaitSaved, Failure.Certainty.UNKNOWN, "NotSaved");
         client.awaitSaved();
         client.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"release, 1", "close, 1", "look, 0"})
+    void aRefusedCallIsListedIfItsResultIsIgnored(String then, int listed) {
+        Client client = world.client("east");
+        NameHandle desk = References.handleOf(ClientTestBase.desk(client, "desk", 1));
+        Promise<Long> result = References.promise(
+                desk.scope().call(desk, new Value(new byte[Limits.VALUE_BYTES + 1], Value.EMPTY.references())),
+                Long.class);
+        switch (then) {
+            case "release" -> {
+                world.settle();
+                client.release(result);
+            }
+            case "look" -> {
+                assertThatThrownBy(() -> client.await(result)).isInstanceOf(Failure.class);
+                client.close();
+            }
+            default -> client.close();
+        }
+        world.settle();
+
+        assertThat(world.census().failures()).isEqualTo(listed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"resolve, true", "ignore, true", "look, false"})
+    void closeSaysWhatWasSentAfterTheSessionEndedUnlessTheProgramHasHeard(String late, boolean isSaid) {
+        Client old = world.clientProcess("old", "east", options -> options.named("teller")).client();
+        Desk desk = ClientTestBase.desk(old, "desk", 1);
+        Deferred<Long> approval = old.newPromise();
+        old.awaitSaved();
+        world.clientProcess("new", "east", options -> options.named("teller")).client().kernel();
+        world.runUntil(() -> old.ended().isDone());
+        switch (late) {
+            case "resolve" -> approval.resolver().resolve(1L);
+            case "ignore" -> desk.another().note(1);
+            default -> assertThatThrownBy(() -> old.await(desk.another().note(1))).isInstanceOf(Failure.class);
+        }
+
+        if (isSaid) {
+            ClientTestBase.assertFails(old::close, Failure.Certainty.UNKNOWN, "NotSaved");
+        } else {
+            old.close();
+        }
     }
 
     private Client withRefusedCall(String vat) {
