@@ -3,12 +3,24 @@ package dev.vatline.cli.web;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** JavaScript sessions that ask for more than the nodes' heaps hold. */
 class GatewayMemoryIT {
+    @Test
+    void largeResultsOnEveryWebThreadAtOnceFitTheHeap() throws Exception {
+        ClusterPlan plan = ClusterPlan.of(1).replicas(1).heapMebibytes(512).javaOptions(List.of("-XX:ActiveProcessorCount=8"));
+        try (LocalCluster cluster = LocalCluster.start(plan)) {
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                Player.createRing(client, 1);
+            }
+            Scripts.run(cluster, "gateway/large-results.test.js");
+        }
+    }
+
     @Test
     void sessionsStayWithinTheirBudgets() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256))) {

@@ -106,6 +106,16 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<List<Map<String, Integer>>> lines(int count) {
+        return Promise.of(Collections.nCopies(count, Map.of("n", 1)));
+    }
+
+    @Override
+    public Promise<String> zeros(int count) {
+        return Promise.of("\0".repeat(count));
+    }
+
+    @Override
     public Promise<List<Playground>> selves(int count) {
         return Promise.of(Collections.nCopies(count, this));
     }

@@ -6,6 +6,7 @@ import dev.vatline.api.Resolver;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 
 /** What the JavaScript tests call. */
 interface Playground extends Remote {
@@ -56,6 +57,10 @@ interface Playground extends Remote {
     Promise<List<Object>> items();
 
     Promise<Integer> tell(Playground other, Object item);
+
+    Promise<List<Map<String, Integer>>> lines(int count);
+
+    Promise<String> zeros(int count);
 
     Promise<Integer> tellFirst(Promise<List<Playground>> others, Object item);
 

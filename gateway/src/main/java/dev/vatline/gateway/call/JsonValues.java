@@ -10,6 +10,7 @@ import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
  * $reference} stands for a reference, so data of that form is wrapped in one whose only key is {@code $data}.
  */
 public final class JsonValues {
+    private static final int MOST_BYTES = 1 << 30;
     private static final String VAT_KEY = "$vat";
     private static final String REFERENCE_KEY = "$reference";
     private static final String DATA_KEY = "$data";
@@ -89,6 +92,40 @@ public final class JsonValues {
     /** A result, in the form that means the same as an argument. */
     public static String show(@Nullable Object result) {
         return write(shown(result, new HashMap<>()));
+    }
+
+    /** As {@link #show}, as a line of UTF-8. It is null, and takes no memory, unless there is room for so many bytes. */
+    static byte @Nullable [] showLine(@Nullable Object result, IntPredicate hasRoom) {
+        Object data = shown(result, new HashMap<>());
+        long size = writeTo(null, data) + 1;
+        if (size > MOST_BYTES || !hasRoom.test((int) size)) {
+            return null;
+        }
+        ByteBuffer line = ByteBuffer.allocate((int) size);
+        var _ = writeTo(line, data);
+        return line.put((byte) '\n').array();
+    }
+
+    /** Returns how many bytes that is. With no buffer, it only counts. */
+    private static long writeTo(@Nullable ByteBuffer buffer, @Nullable Object data) {
+        long[] count = {0};
+        MAPPER.writeValue(
+                new OutputStream() {
+                    @Override
+                    public void write(int one) {
+                        write(new byte[] {(byte) one}, 0, 1);
+                    }
+
+                    @Override
+                    public void write(byte[] bytes, int from, int length) {
+                        count[0] += length;
+                        if (buffer != null) {
+                            buffer.put(bytes, from, length);
+                        }
+                    }
+                },
+                data);
+        return count[0];
     }
 
     /** Lets the references that a result is shown with be sent back, once the promise has settled. Null if it has none. */

@@ -10,6 +10,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.ResendGuard;
 import dev.vatline.gateway.session.SharedCall;
+import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.Body;
 import dev.vatline.gateway.web.HttpReply;
@@ -18,6 +19,7 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.runtime.host.KeyedCalls;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
@@ -155,9 +157,22 @@ public final class PlainCall {
             call.whenSettled(awaited, () -> answer(chain));
             return;
         }
+        Unfolding.run(() -> answerSettled(chain));
+    }
+
+    private void answerSettled(Chain chain) {
+        NameHandle last = References.handleOf(chain.last());
+        if (last != null) {
+            Unfolding.makeRoomFor(relay, last);
+        }
         try {
             Object result = chain.result();
-            HttpReply.Content reply = json(200, Collections.singletonMap("result", result));
+            byte[] line = JsonValues.showLine(Collections.singletonMap("result", result), call::hasRoomFor);
+            if (line == null) {
+                call.reply().complete(noRoom());
+                return;
+            }
+            HttpReply.Content reply = HttpReply.of(200, HttpReply.JSON, line);
             Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
             if (kept == null) {
                 give(reply);
@@ -173,12 +188,12 @@ public final class PlainCall {
     }
 
     private void give(HttpReply.Content result) {
+        call.reply().complete(call.hasRoomFor(result.body().length) ? result : noRoom());
+    }
+
+    private static HttpReply noRoom() {
         String why = "the call has run, but this node has no memory for its result until earlier ones have been read";
-        call.reply()
-                .complete(
-                        call.hasRoomFor(result)
-                                ? result
-                                : show(new Failure(Certainty.UNKNOWN, "Overloaded", why, ORIGIN)));
+        return show(new Failure(Certainty.UNKNOWN, "Overloaded", why, ORIGIN));
     }
 
     /** A type has a status of its own only if nothing ran: a vat may pass on a failure of any type after it has acted. */

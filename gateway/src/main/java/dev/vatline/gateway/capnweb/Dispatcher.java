@@ -3,6 +3,7 @@ package dev.vatline.gateway.capnweb;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
@@ -181,6 +182,12 @@ final class Dispatcher {
 
     /** Returns whether the step is over. */
     private boolean attempt(Step step, Set<NameHandle> blocked) {
+        boolean[] isOver = {false};
+        Unfolding.run(() -> isOver[0] = attemptWithRoom(step, blocked));
+        return isOver[0];
+    }
+
+    private boolean attemptWithRoom(Step step, Set<NameHandle> blocked) {
         try {
             if (hasStopped && step.targetPath != null) {
                 throw Problems.notRun("SessionEnded", "the JavaScript session has ended");

@@ -4,6 +4,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
@@ -68,7 +69,7 @@ final class Evaluation {
             @Nullable Object expression,
             Consumer<@Nullable Object> then,
             Consumer<Failure> otherwise) {
-        outlet.inTurn(() -> attempt(relay, outlet, expression, then, otherwise));
+        outlet.inTurn(() -> Unfolding.run(() -> attempt(relay, outlet, expression, then, otherwise)));
     }
 
     private static void attempt(
@@ -222,7 +223,10 @@ final class Evaluation {
         Object value = switch (slot.state) {
             case Slot.Undecided _ -> await(slot, slot::whenDecided);
             case Slot.Holding(NameHandle handle) -> reference(handle);
-            case Slot.Copied(Value data) -> decode(slot, () -> Values.decode(data, Scalar.ANY, relay.scope()));
+            case Slot.Copied(Value data) -> decode(slot, () -> {
+                Unfolding.makeRoomFor(data.sizeBytes());
+                return Values.decode(data, Scalar.ANY, relay.scope());
+            });
             case Slot.Failed(Failure failure) -> throw failure;
             case Slot.Written written -> locate(written.value(), depth + 1);
         };
@@ -242,7 +246,10 @@ final class Evaluation {
             return open(promise.get());
         }
         return promise.isSettled()
-                ? open(decode(handle, promise::get))
+                ? open(decode(handle, () -> {
+                    Unfolding.makeRoomFor(relay, handle);
+                    return promise.get();
+                }))
                 : await(handle, task -> relay.whenSettled(handle, task));
     }
 

@@ -3,6 +3,7 @@ package dev.vatline.gateway.capnweb;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scalar;
@@ -161,6 +162,11 @@ final class Guests {
                 }
                 return;
             }
+            Unfolding.run(() -> read(call));
+        }
+
+        private void read(Call call) {
+            Unfolding.makeRoomFor(call.message.sizeBytes());
             try {
                 Evaluation.whenKnown(
                         relay,

@@ -66,8 +66,8 @@ public final class SharedCall {
         });
     }
 
-    public boolean hasRoomFor(HttpReply.Content answer) {
-        return session.hasRoomForAnswer(answer.body().length);
+    public boolean hasRoomFor(int answerBytes) {
+        return session.hasRoomForAnswer(answerBytes);
     }
 
     /** Another handler has the body now, and counts the answer. */
