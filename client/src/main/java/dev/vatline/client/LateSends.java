@@ -22,7 +22,9 @@ final class LateSends {
                     unheard++;
                     results.add(call.result());
                 }
-            } else if (step instanceof Draft.Resolve resolve && !resolve.resolver().isOfStage && draft.steps.size() == 1) {
+            } else if (step instanceof Draft.Resolve resolve
+                    && !resolve.resolver().isOfStage
+                    && draft.steps.size() == 1) {
                 unheard++;
             }
         }

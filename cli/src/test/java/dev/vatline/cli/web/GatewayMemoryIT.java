@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class GatewayMemoryIT {
     @Test
     void largeResultsOnEveryWebThreadAtOnceFitTheHeap() throws Exception {
-        ClusterPlan plan = ClusterPlan.of(1).replicas(1).heapMebibytes(512).javaOptions(List.of("-XX:ActiveProcessorCount=8"));
+        ClusterPlan plan =
+                ClusterPlan.of(1).replicas(1).heapMebibytes(512).javaOptions(List.of("-XX:ActiveProcessorCount=8"));
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
                 Player.createRing(client, 1);

@@ -223,10 +223,11 @@ final class Evaluation {
         Object value = switch (slot.state) {
             case Slot.Undecided _ -> await(slot, slot::whenDecided);
             case Slot.Holding(NameHandle handle) -> reference(handle);
-            case Slot.Copied(Value data) -> decode(slot, () -> {
-                Unfolding.makeRoomFor(data.sizeBytes());
-                return Values.decode(data, Scalar.ANY, relay.scope());
-            });
+            case Slot.Copied(Value data) ->
+                decode(slot, () -> {
+                    Unfolding.makeRoomFor(data.sizeBytes());
+                    return Values.decode(data, Scalar.ANY, relay.scope());
+                });
             case Slot.Failed(Failure failure) -> throw failure;
             case Slot.Written written -> locate(written.value(), depth + 1);
         };

@@ -25,7 +25,9 @@ public final class UnsentAnswers {
 
         /** Callers that do not read cannot keep another session from having one answer at a time, unless that is huge. */
         boolean hasRoomFor(long bytes) {
-            return bytes <= SMALL_BYTES || (heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4) || totalBytes.get() + bytes <= limitBytes;
+            return bytes <= SMALL_BYTES
+                    || (heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4)
+                    || totalBytes.get() + bytes <= limitBytes;
         }
     }
 

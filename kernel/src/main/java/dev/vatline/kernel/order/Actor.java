@@ -14,6 +14,7 @@ public final class Actor {
     private final Debt debt = new Debt();
     private @Nullable Charge charge;
     private boolean wasRefused;
+    private boolean isAtLastSend;
 
     private Actor(long vat, long object, @Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
         this.vat = vat;
@@ -59,6 +60,17 @@ public final class Actor {
         Charge taken = charge;
         charge = null;
         return taken;
+    }
+
+    /** Says that its next send is its last. */
+    public void beginLastSend() {
+        isAtLastSend = true;
+    }
+
+    /** The earlier sends of a host's turn only prepare for its last, which carries the work and so its charge. */
+    @Nullable
+    Charge chargeToCarry() {
+        return isAtLastSend ? takeCharge() : null;
     }
 
     /** Returns whether this is the first of its sends to be refused. */

@@ -231,8 +231,9 @@ public final class Sending {
         }
         // A larger call is refused as it is packed, and must not cut the connection for the next one.
         sizeBytes = sizeBytes > Limits.FRAME_BYTES ? 0 : sizeBytes;
-        Charge charge =
-                Names.isHost(actor.object()) ? actor.takeCharge() : connections.charge(actor, through.home, sizeBytes);
+        Charge charge = Names.isHost(actor.object())
+                ? actor.chargeToCarry()
+                : connections.charge(actor, through.home, sizeBytes);
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 

@@ -125,6 +125,10 @@ public final class Effects {
     /** Sends in order. Sends that follow each other, each on a result that has no other use, go as one chain. */
     private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply, Returned returned) {
         boolean hasTailCall = false;
+        int lastSend = messages.size() - 1;
+        while (lastSend > 0 && !(messages.get(lastSend) instanceof Act.Send)) {
+            lastSend--;
+        }
         for (int i = 0; i < messages.size(); i++) {
             if (!(messages.get(i) instanceof Act.Send first)) {
                 applyBetweenSends(actor, messages.get(i));
@@ -147,6 +151,9 @@ public final class Effects {
             }
             Sending.Result result = result(last.result(), uses, reply, returned);
             hasTailCall |= result instanceof Sending.Result.Returned;
+            if (i == lastSend) {
+                actor.beginLastSend();
+            }
             sending.send(actor, first.target(), chain, result);
         }
         return hasTailCall;

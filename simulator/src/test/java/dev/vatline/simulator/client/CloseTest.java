@@ -3,7 +3,9 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
@@ -17,8 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import dev.vatline.api.Deferred;
-import dev.vatline.api.Promise;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that has closed leaves nothing behind, whatever happens to its kernel's leader meanwhile. */
@@ -189,16 +189,20 @@ class CloseTest {
     @ParameterizedTest
     @CsvSource({"resolve, true", "ignore, true", "look, false"})
     void closeSaysWhatWasSentAfterTheSessionEndedUnlessTheProgramHasHeard(String late, boolean isSaid) {
-        Client old = world.clientProcess("old", "east", options -> options.named("teller")).client();
+        Client old = world.clientProcess("old", "east", options -> options.named("teller"))
+                .client();
         Desk desk = ClientTestBase.desk(old, "desk", 1);
         Deferred<Long> approval = old.newPromise();
         old.awaitSaved();
-        world.clientProcess("new", "east", options -> options.named("teller")).client().kernel();
+        world.clientProcess("new", "east", options -> options.named("teller"))
+                .client()
+                .kernel();
         world.runUntil(() -> old.ended().isDone());
         switch (late) {
             case "resolve" -> approval.resolver().resolve(1L);
             case "ignore" -> desk.another().note(1);
-            default -> assertThatThrownBy(() -> old.await(desk.another().note(1))).isInstanceOf(Failure.class);
+            default ->
+                assertThatThrownBy(() -> old.await(desk.another().note(1))).isInstanceOf(Failure.class);
         }
 
         if (isSaid) {

@@ -16,6 +16,10 @@ import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +60,24 @@ class PacingTest {
 
         client.await(room);
         assertThat(client.await(held.notes())).isEqualTo(upTo(2000));
+    }
+
+    @Test
+    void keyedPostsCountAgainstTheirSessionUntilTheirLastCallHasRun() {
+        heldBack();
+        Scope scope = References.handleOf(client.frontDesk()).scope();
+        List<Packed> chain = List.of(
+                Packed.of(Values.message("next", List.of(), scope), scope),
+                Packed.of(Values.message("weigh", List.of(new byte[10_000]), scope), scope));
+        Desk any = client.await(client.lookup("front", Desk.class));
+        upTo(20).forEach(key -> client.await(client.frontDesk().callOnce("key-" + key, "same", "front", chain)));
+        Promise<Void> room = client.room(any);
+        world.run(Duration.ofSeconds(5));
+        assertThat(room.isSettled()).isFalse();
+
+        gate.resolver().resolve(sink);
+
+        client.await(room);
     }
 
     @Test
