@@ -64,4 +64,8 @@ Queues are still a row for each message, and not runs.
 
 At 32a59d91, nine nodes on six shared cores took 210 faults, up to three at once. None of 684,424 outcomes was wrong, and the tables were empty at the end. Entries went from 28,037 to 27,899, and a node's
 live heap from 16.4 to 17.4 MB. **The run failed its check of the disk**, which went from 700 to 798 MB between its early and late samples. The means of each ten minutes were 656, 701, 652, 642, 682, 762 MiB.
-Logs and checkpoints make that figure swing by a third, but a slow leak was not ruled out.
+Logs and checkpoints make that figure swing by a third, but that run did not rule out a slow leak.
+
+At d39d57f7 it passed, with `--rate 150 --seed 7` on two shared cores: 162 faults, none of 512,576 outcomes wrong, and nothing left at rest. Entries went from 23,367 to 23,808, the heap from 15.4 to 15.8 MB,
+and the disks from 614 to 621 MB. The files were also added up by kind each minute. After the first quarter, logs swung between 381 and 720 MiB with no trend, and checkpoints' tables, which hold all saved rows, between 6 and 9 MiB.
+So the swing is the logs', which each checkpoint trims. It is wider than the check's 10%, and can fail a run that has no leak.
