@@ -30,6 +30,9 @@ public final class Channels {
     private static final long CHECK_NANOS = 500_000_000;
     private static final long STALE_DIAL_MILLIS = 1_000;
 
+    /** A second dial that looks stale within this time may only be slow. */
+    private static final long CROSSING_MILLIS = 15_000;
+
     /** Hears of what happens to the channels, on their loop. */
     public interface Events {
         void received(Sender sender, PeerMessage message);
@@ -45,6 +48,9 @@ public final class Channels {
 
         int failures;
         long retryAtMillis = Long.MIN_VALUE;
+
+        /** Until then it does not give its own dial up for the peer's. */
+        long insistsUntilMillis = Long.MIN_VALUE;
     }
 
     /** A peer has one connection here for each of its loops and lanes, so a new one replaces the last. */
@@ -317,7 +323,15 @@ public final class Channels {
         }
         Channel channel = channel(line.node(), line.lane);
         PeerConnection current = channel.line;
-        if (current != null && !current.isAnswered() && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS) {
+        if (current != null
+                && !current.isAnswered()
+                && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS
+                && line.openedMillis >= channel.insistsUntilMillis) {
+            // On a slow path both sides get here at once, and each closes what the other has taken. So the lower number
+            // keeps its next dial.
+            if (self.id() < line.node()) {
+                channel.insistsUntilMillis = line.openedMillis + CROSSING_MILLIS;
+            }
             current.close("it connected first");
         }
         if (channel.line == null) {
