@@ -83,6 +83,7 @@ public final class MapSync implements MapLeader.Outlet {
     private long fetchedVersion;
     private long fetchAgainMillis = Long.MIN_VALUE;
     private long refreshAgainMillis = Long.MIN_VALUE;
+    private long answeredMillis = Long.MIN_VALUE;
     private long confirmedMillis = Long.MIN_VALUE;
     private boolean isSaving;
     private boolean isStopped;
@@ -180,7 +181,8 @@ public final class MapSync implements MapLeader.Outlet {
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
-                    confirmedMillis = loop.steadyMillis();
+                    answeredMillis = loop.steadyMillis();
+                    confirmedMillis = isProven ? answeredMillis : confirmedMillis;
                     self.setKnowsTokens(true);
                 }
                 boolean isNews = pasts.hear(isProven, begun, held);
@@ -209,10 +211,14 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     public void checkIn() {
+        checkIn(pasts.needsProof());
+    }
+
+    private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
             routes.send(
                     Charter.KEEPERS,
-                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.needsProof(), load),
+                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), needsProof, load),
                     true);
         }
     }
@@ -221,11 +227,16 @@ public final class MapSync implements MapLeader.Outlet {
     void refresh() {
         if (loop.steadyMillis() >= refreshAgainMillis) {
             refreshAgainMillis = loop.steadyMillis() + REPEAT_AFTER_MILLIS;
-            checkIn();
+            checkIn(true);
         }
     }
 
-    /** Whether the leading keeper has just said that there is no newer charter. */
+    /** Whether a keeper that takes itself for the leader has just said that there is no newer charter. */
+    boolean isAnswered() {
+        return answeredMillis > loop.steadyMillis() - CONFIRMED_FOR_MILLIS;
+    }
+
+    /** As {@link #isAnswered}, with a majority behind that keeper. */
     boolean isConfirmed() {
         return confirmedMillis > loop.steadyMillis() - CONFIRMED_FOR_MILLIS;
     }

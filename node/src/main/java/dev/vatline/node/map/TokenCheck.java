@@ -11,6 +11,9 @@ public final class TokenCheck {
     /** A token that this node has not heard of may be moments old, so the keepers get a second to send it. */
     private static final int LOOKS = 20;
 
+    /** Their leader's proof costs a commit, so it gets two seconds more while that leader answers. */
+    private static final int LOOKS_FOR_PROOF = 40;
+
     private static final long LOOK_NANOS = 50_000_000;
 
     /** Hears one of the two verdicts, unless it stops waiting. */
@@ -41,7 +44,7 @@ public final class TokenCheck {
         Token token = self.token(digest);
         if (token != null) {
             asker.recognized(token);
-        } else if (looksLeft > 0) {
+        } else if (looksLeft > 0 || (looksLeft > -LOOKS_FOR_PROOF && map.isAnswered() && !map.isConfirmed())) {
             map.refresh();
             loop.schedule(LOOK_NANOS, () -> {
                 if (asker.keepsWaiting()) {
