@@ -10,9 +10,12 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Sets the local cluster up anew, in the shape of the one that a backup was taken from. */
 public final class LocalRestore {
@@ -37,18 +40,27 @@ public final class LocalRestore {
         }
     }
 
-    /** Local regions are all of one size, so each is as large as the largest was. */
-    private static ClusterPlan planOf(Charter charter) {
+    /**
+     * Local regions are all of one size, so each is as large as the largest was, or as its replicas need. A region with no
+     * kernels is kept only for replicas that are spread.
+     */
+    static ClusterPlan planOf(Charter charter) {
         ClusterMap map = charter.map();
         Map<String, Long> sizes = map.nodes().stream()
                 .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
-                .collect(Collectors.groupingBy(ClusterMap.Member::region, Collectors.counting()));
-        return ClusterPlan.of(Math.toIntExact(
-                        Collections.max(sizes.values()) * map.regions().size()))
-                .regions(map.regions())
-                .replicas(charter.layout().replicas())
-                .spread(charter.layout().placement() != Placement.REGION
-                        && map.regions().size() >= charter.layout().replicas())
+                .collect(Collectors.groupingBy(ClusterMap.Member::region, LinkedHashMap::new, Collectors.counting()));
+        int replicas = charter.layout().replicas();
+        List<String> all = Stream.concat(map.regions().stream(), sizes.keySet().stream())
+                .distinct()
+                .toList();
+        boolean isSpread = charter.layout().placement() != Placement.REGION && all.size() >= replicas;
+        List<String> regions =
+                isSpread ? all.subList(0, Math.max(replicas, map.regions().size())) : map.regions();
+        long size = Math.max(Collections.max(sizes.values()), isSpread ? 1 : replicas);
+        return ClusterPlan.of(Math.toIntExact(size * regions.size()))
+                .regions(regions)
+                .replicas(replicas)
+                .spread(isSpread)
                 .kernelsPerNode(charter.layout().kernelsPerNode());
     }
 }
