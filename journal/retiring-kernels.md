@@ -50,8 +50,8 @@ Nine processes on one busy machine ran `chaos` with 30 jobs and a move each seco
 
 ## Left
 
-- From the hand-over to the end, the two kernels can only be abandoned together, since neither has a whole state. That takes seconds unless a third kernel is silent. Moving the retiring
-  kernel's replicas to the heir's nodes first would make it natural.
+- From the hand-over to the end, the two kernels can only be abandoned together, since neither has a whole state. That takes seconds unless a third kernel is silent. The retiring
+  kernel [moves to its heir's nodes](bug-lost-retiring-kernel-took-its-heir.md) first, where one loss could otherwise part them.
 - One kernel merges at a time, and no kernel is added or backed up meanwhile.
 - A vat whose birth kernel was abandoned cannot move, so its kernel cannot be retired.
 - Sessions and promises pause while their rows are sent. That was not measured with millions of them.

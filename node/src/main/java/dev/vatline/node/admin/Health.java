@@ -230,7 +230,7 @@ public final class Health {
         }
         return start
                 + switch (retiree.stage()) {
-                    case EMPTYING -> ", and waits for its turn to merge";
+                    case EMPTYING -> ", and waits for its turn to merge, or to reach its heir's nodes";
                     case MERGING -> ", and is handing over its sessions and promises";
                     case MERGED, RETIRED -> ", and waits for every kernel to confirm that";
                 };

@@ -100,9 +100,8 @@ final class Amender {
                 .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
                 .toList();
         for (Seat seat : held) {
-            // The map's replica goes to another region once its own has no running node.
+            // The map's replica goes to another region once no running node of its own can take it.
             boolean canCross = seat.kernel() == Charter.KEEPERS
-                    && others.isEmpty()
                     && draft.nodes.stream()
                             .anyMatch(other -> other.standing() == Standing.ACTIVE
                                     && roll.isPresent(other.id())

@@ -2,6 +2,7 @@ package dev.vatline.node.map;
 
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.Comparator;
@@ -27,6 +28,9 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }
+            if (isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
+                return Optional.of(new Crossing(node, emptiestFirst, "its node is being removed"));
+            }
             // A silent replica goes first. It keeps its group unsteady, and its region may never be heard from again.
             boolean mayGoHome = isSteady || isGone || !roll.isPresent(node);
             if (placement == Placement.REGION && mayGoHome && !region.equals(seat.region())) {
@@ -49,6 +53,16 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
                         .allMatch(seat -> seat.leaving().isEmpty() && Placement.SPREAD.fits(seat, draft.nodes))) {
             draft.layout = draft.layout.with(Placement.SPREAD);
         }
+    }
+
+    /** Whether a node is being removed, and each running one of its region has a replica already. */
+    private boolean hasNoSuccessorNearby(Seat seat, int node) {
+        Member leaver = draft.nodes.get(node);
+        return leaver.standing() != Standing.ACTIVE
+                && draft.nodes.stream()
+                        .filter(other -> other.region().equals(leaver.region()))
+                        .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
+                        .allMatch(other -> seat.replicas().contains(other.id()));
     }
 
     private long replicasIn(Seat seat, String region) {

@@ -162,7 +162,10 @@ public final class MapLeader {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
-            if (next.version() > latest.version()) {
+            // A kernel that asks to merge may only be moved to its heir's nodes.
+            boolean isPutOff = amendment instanceof Amendment.Advance
+                    && next.map().retirees().equals(latest.map().retirees());
+            if (next.version() > latest.version() && !isPutOff) {
                 auditLog.add(loop.wallMillis(), who, amendment);
             }
             commit(next, () -> then.accept(null));

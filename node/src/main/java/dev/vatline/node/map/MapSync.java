@@ -217,9 +217,7 @@ public final class MapSync implements MapLeader.Outlet {
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
             routes.send(
-                    Charter.KEEPERS,
-                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), needsProof, load),
-                    true);
+                    Charter.KEEPERS, new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), needsProof, load), true);
         }
     }
 

@@ -25,7 +25,7 @@ import java.util.Optional;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
- * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} says.
+ * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} or {@link Lodgings} says.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
@@ -37,6 +37,7 @@ final class Planner {
 
     private final CharterDraft draft;
     private final CheckIns roll;
+    private final Lodgings lodgings;
     private final Map<String, List<Integer>> usableByRegion = new LinkedHashMap<>();
     private final int[] replicasOn;
     private final int[] ledBy;
@@ -48,6 +49,7 @@ final class Planner {
     private Planner(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         this.draft = draft;
         this.roll = roll;
+        lodgings = new Lodgings(draft, roll);
         replicasOn = new int[draft.nodes.size()];
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
@@ -67,7 +69,10 @@ final class Planner {
         Planner planner = new Planner(draft, roll, measurements, rests);
         planner.evacuate();
         planner.cross();
-        for (Decision decision : Balancer.decide(planner.loads, draft.liveSeats(), roll.isCalm())) {
+        List<Seat> untied = draft.liveSeats().stream()
+                .filter(seat -> !planner.lodgings.isTied(seat.kernel()))
+                .toList();
+        for (Decision decision : Balancer.decide(planner.loads, untied, roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
@@ -139,7 +144,7 @@ final class Planner {
     private void cross() {
         Crossings crossings = new Crossings(draft, roll, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
-            if (canChange(seat, roll)) {
+            if (canChange(seat, roll) && !lodgings.isLodger(seat.kernel())) {
                 crossings
                         .next(seat, isSteady(seat))
                         .ifPresent(crossing -> crossing.regions().stream()
@@ -239,7 +244,7 @@ final class Planner {
     }
 
     private boolean mayEven(Shift shift) {
-        return isSteady(shift.seat()) && loads.allows(shift);
+        return isSteady(shift.seat()) && !lodgings.isTied(shift.seat().kernel()) && loads.allows(shift);
     }
 
     private boolean isSteady(Seat seat) {
@@ -277,9 +282,9 @@ final class Planner {
         decisions.add(decision);
     }
 
-    /** The keepers' log is tiny, so it is no part of any node's load. */
+    /** The keepers' log is tiny, and a lodger is about to go, so neither is part of any node's load. */
     private void count(Seat seat, int change) {
-        if (seat.kernel() == Charter.KEEPERS) {
+        if (seat.kernel() == Charter.KEEPERS || lodgings.isLodger(seat.kernel())) {
             return;
         }
         ledBy[seat.replicas().getFirst()] += change;

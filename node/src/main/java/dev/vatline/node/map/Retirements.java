@@ -51,6 +51,9 @@ record Retirements(CharterDraft draft, CheckIns roll) {
         if (retiree == null || retiree.stage() == next || retiree.stage().next() != next) {
             return;
         }
+        if (next == Stage.MERGING && !new Lodgings(draft, roll).arrange(retiree)) {
+            return;
+        }
         if (next == Stage.MERGING && (isAnyMerging() || draft.heirs.stream().anyMatch(heir -> !heir.isRepaired()))) {
             throw new Objection("another kernel is being merged or abandoned");
         }

@@ -15,12 +15,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Kernel 4 is being merged into a neighbour. No copy or diversion saves the frame that it is to lose. */
+/**
+ * Kernel 4 is being merged into a neighbour. No copy or diversion saves the frame that it is to lose. With three replicas
+ * the two keep their own leading nodes, so that a path to one can be cut.
+ */
 class LossDuringMergeTest {
     private static final int RETIRING = 4;
 
     private final Site site = new Site(World.plan()
-            .replicas(1)
+            .replicas(3)
             .tuning(new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, false, 10_000).withoutDiversions())
             .start());
     private final World world = site.world;

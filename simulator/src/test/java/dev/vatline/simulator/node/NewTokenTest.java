@@ -26,7 +26,9 @@ class NewTokenTest {
         world.network()
                 .partition(
                         List.of(leader.host()),
-                        List.of(world.node("east-1").host(), world.node("east-2").host()));
+                        List.of(
+                                world.node("east-1").host(),
+                                world.node("east-2").host()));
         leader.pause();
         world.run(Duration.ofSeconds(20));
         operator.amend(new Amendment.Issue(new Token("new", Tokens.digest(SECRET), Grant.everything("new"))));

@@ -7,6 +7,7 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What random runs with retirements do not look at. Kernels 0 and 1 are in the east, and 2 and 3 in the west. */
 class RetirementTest {
@@ -56,6 +58,37 @@ class RetirementTest {
         traffic.finish();
         assertThat(operator.awaitHealthy().liveKernels()).hasSize(2);
         world.assertTablesEmpty();
+    }
+
+    @Test
+    void aRegionWithTwoReplicasOfTheMapCanBeDrained() {
+        World large = World.plan().regions("east", "west").start();
+        Operator western = new Operator(large, "west");
+        western.amend(new Amendment.Retire(List.of(0, 1, 2), "west"));
+        western.awaitMap(map -> map.liveKernels().size() == 3);
+
+        for (String node : List.of("east-2", "east-0", "east-1")) {
+            western.amend(new Amendment.Drain(node));
+            western.awaitMap(map -> map.named(node) == null);
+        }
+
+        western.awaitHealthy();
+        assertThat(western.status().keepers().replicas()).containsExactlyInAnyOrder(3, 4, 5);
+    }
+
+    @Test
+    @ExpectedToFail("a client learns of the heir only from the map")
+    void aRegionThatIsCutOffFromTheMapDuringAMergeServesItsOwnClients() {
+        Client client = world.clientProcess("teller", "west", options -> options.onKernel(2))
+                .client();
+        Tally tally = client.await(Traffic.create(client, "tally", 3));
+        operator.amend(new Amendment.Retire(List.of(2), ""));
+        world.runUntil(() -> world.kernel(2).mergeProgress() == MergeProgress.MERGING);
+        world.isolate("west");
+
+        Promise<Long> count = tally.count(1);
+
+        assertThat(world.runUntil(count::isSettled, Duration.ofSeconds(30))).isTrue();
     }
 
     @Test

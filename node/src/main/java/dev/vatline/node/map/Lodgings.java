@@ -1,0 +1,76 @@
+package dev.vatline.node.map;
+
+import dev.vatline.node.charter.Placement;
+import dev.vatline.node.map.Amender.Objection;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.platform.wire.Retiree;
+import java.util.List;
+
+/**
+ * Puts an emptied kernel on its heir's nodes. During a merge neither has a whole state, so the loss of the node or region
+ * that one is being retired from would otherwise take the heir too.
+ */
+record Lodgings(CharterDraft draft, CheckIns roll) {
+    /** Returns true if the merge may begin. Otherwise this has started the move that must come first. */
+    boolean arrange(Retiree retiree) throws Objection {
+        if (!isNeeded(retiree)) {
+            return true;
+        }
+        Seat seat = draft.kernels().get(retiree.kernel());
+        Seat heir = draft.kernels().get(retiree.heir());
+        if (!seat.leaving().isEmpty() || !heir.leaving().isEmpty()) {
+            throw new Objection("a replica is moving");
+        }
+        List<Integer> leaving = seat.replicas().stream()
+                .filter(node -> !heir.replicas().contains(node))
+                .toList();
+        if (leaving.isEmpty()) {
+            return true;
+        }
+        if (!Planner.isUp(heir, roll) || !heir.replicas().stream().allMatch(this::isUsable)) {
+            throw new Objection("a node of the heir is down or leaving");
+        }
+        // All at once: a group that is meant to span regions commits nothing once one of them is lost.
+        draft.put(new Seat(seat.kernel(), seat.region(), heir.replicas(), leaving));
+        return false;
+    }
+
+    /** Whether a kernel has been sent to its heir's nodes. */
+    boolean isLodger(int kernel) {
+        Retiree retiree = draft.retirees.get(kernel);
+        return retiree != null && isLodged(retiree);
+    }
+
+    /** Whether a kernel is a lodger or has one, so that it must not be moved for balance. */
+    boolean isTied(int kernel) {
+        return draft.retirees.values().stream()
+                .anyMatch(retiree -> (retiree.kernel() == kernel || retiree.heir() == kernel) && isLodged(retiree));
+    }
+
+    private boolean isLodged(Retiree retiree) {
+        return retiree.stage() != Retiree.Stage.RETIRED
+                && isNeeded(retiree)
+                && (retiree.isMerging()
+                        || draft.kernels()
+                                .get(retiree.heir())
+                                .replicas()
+                                .containsAll(
+                                        draft.kernels().get(retiree.kernel()).replicas()));
+    }
+
+    /** Whether one loss, of a node or of a region, could take the kernel and spare its heir. */
+    private boolean isNeeded(Retiree retiree) {
+        return draft.layout.replicas() == 1
+                || (draft.layout.placement() == Placement.REGION
+                        && !regionOf(retiree.kernel()).equals(regionOf(retiree.heir())));
+    }
+
+    private boolean isUsable(int node) {
+        return roll.isPresent(node) && draft.nodes.get(node).standing() == Standing.ACTIVE;
+    }
+
+    private String regionOf(int kernel) {
+        return draft.kernels().get(kernel).region();
+    }
+}

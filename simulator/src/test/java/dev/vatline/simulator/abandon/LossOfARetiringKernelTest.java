@@ -1,0 +1,127 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The nodes that a kernel is being retired from are destroyed. Its heir's vats must outlive that. */
+class LossOfARetiringKernelTest {
+    private static final int RETIRING = 6;
+
+    private Site site;
+    private World world;
+    private int heir;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 150", "1, 400", "3, 0", "3, 150", "3, 400"})
+    void aRegionThatIsLostDuringTheMergeTakesNeitherKernel(int replicas, int afterMillis) {
+        startRetiring(replicas, "east");
+        world.runUntil(() -> world.map().isAnyMerging());
+        world.run(Duration.ofMillis(afterMillis));
+
+        loseTheSouth();
+
+        assertThat(world.map().isAbandoned(RETIRING)).isFalse();
+        world.runUntil(() -> world.map().isRetired(RETIRING));
+        assertThatTheHeirsVatIsWhole();
+    }
+
+    /** The kernel is then lost alone, or has got away. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 800, 1000, 1250, 1500, 2000, 3000})
+    void aRegionThatIsLostWhileTheKernelLeavesItDoesNotTakeTheHeir(int afterMillis) {
+        for (int replicas : List.of(1, 3)) {
+            startRetiring(replicas, "east");
+            world.run(Duration.ofMillis(afterMillis));
+
+            loseTheSouth();
+
+            world.runUntil(() -> world.map().kernel(RETIRING).isGone());
+            assertThatTheHeirsVatIsWhole();
+        }
+    }
+
+    @Test
+    void aLoneReplicasNodeThatIsLostDuringTheMergeDoesNotTakeItsNeighbour() {
+        startRetiring(1, "");
+        world.runUntil(() -> world.map().isAnyMerging());
+
+        world.node("south-0").destroy();
+
+        world.runUntil(() -> world.map().isRetired(RETIRING));
+        assertThatTheHeirsVatIsWhole();
+    }
+
+    @Test
+    void aKernelThatIsKeptAfterAllGoesHome() {
+        startRetiring(3, "east");
+        world.runUntil(() -> !world.map().kernel(RETIRING).leaving().isEmpty());
+
+        site.amend(new Amendment.Keep(List.of(RETIRING)));
+
+        world.runUntil(() -> world.map().kernel(RETIRING).holders().stream()
+                .allMatch(node -> world.map().node(node).region().equals("south")));
+        site.create("late", RETIRING);
+        assertThat(site.writeFrom(0, "late", "first")).containsExactly("first");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "an heir cannot drop a part of a hand-over, and within a region the two kernels keep their own nodes")
+    void twoNodesThatAreLostDuringAMergeWithinTheirRegionDoNotTakeTheHeir() {
+        site = new Site(
+                World.plan().regions("east", "west", "south").nodesPerRegion(5).start());
+        world = site.world;
+        site.amend(new Amendment.Retire(List.of(13), ""));
+        world.runUntil(() -> world.map().isAnyMerging());
+        ClusterMap map = world.map();
+        List<Integer> heirs = map.kernel(map.destinationOf(13)).replicas();
+
+        map.kernel(13).replicas().stream()
+                .filter(node -> !heirs.contains(node))
+                .forEach(node -> world.node(map.node(node).name()).destroy());
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(12, 13), ""))))
+                .isEqualTo(new AdminReply.Done());
+    }
+
+    private void startRetiring(int replicas, String into) {
+        site = new Site(World.plan().replicas(replicas).start());
+        world = site.world;
+        heir = into.isEmpty() ? RETIRING + 1 : 0;
+        site.client.await(site.book("book", heir).write("first"));
+        site.amend(new Amendment.Retire(List.of(RETIRING), into));
+        assertThat(world.map().destinationOf(RETIRING)).isEqualTo(heir);
+    }
+
+    /** Chooses the kernels as the command does. */
+    private void loseTheSouth() {
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(15));
+        Health health = new Health((AdminReply.Reports) ask(new AdminRequest.Status()));
+        site.amend(new Amendment.Abandon(health.kernelsLostWith("south"), "south"));
+        site.repair();
+    }
+
+    private void assertThatTheHeirsVatIsWhole() {
+        assertThat(site.writeFrom(1, "book", "second")).containsExactly("first", "second");
+    }
+
+    private AdminReply ask(AdminRequest request) {
+        return world.await(world.operator("east").ask(request));
+    }
+}
