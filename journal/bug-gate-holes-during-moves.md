@@ -36,6 +36,6 @@ The others took rounds that leave a member behind and return to it, or that ambu
 | Waiting for a map as new as an empty replica's | 235 of 5,000 |
 | Confirming a leader's term | 163 of 5,000 |
 | Asking learners | 2 of 8,000: a lost commit, and two leaders of a term |
-| The new floor | None of 13,000. Only the two directed tests show it. |
+| The new floor | None of 13,000. With a round in which a follower that is not heard releases batches as it is moved away, 52 of 1,000 that span regions. |
 
 Found by: an independent review of cedfcb98, by models.

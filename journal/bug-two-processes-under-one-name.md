@@ -15,6 +15,6 @@ seems older must come twice, 0.9 s apart. Without that, a healthy node exited in
 **Cost.** The first dial to a node that has restarted is repeated. After a power cut, a node is let in once its old connections are reset, or after 0.9 s. Funnels are not checked, since they carry
 only kernels' packets.
 
-**Test.** `TwinsTest`.
+**Tests.** `TwinsTest`. One in nine of the random runs with three replicas also starts twins, on empty or copied disks, among its other faults. With the rule taken out and twins in every such run, 6 of 400 runs fail.
 
 Found by: an independent review of cedfcb98, by models.

@@ -40,6 +40,8 @@ public final class FaultSchedule {
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
     private static final Duration WORST_CLOCK_ERROR = Duration.ofDays(5_000);
     private static final Duration LEAST_CLOCK_ERROR = Duration.ofSeconds(10);
+    private static final Duration SHORTEST_TWIN = Duration.ofSeconds(2);
+    private static final Duration LONGEST_TWIN_GAP = Duration.ofSeconds(3);
     private static final long LONGEST_DIVISION_MILLIS = 8_000;
     private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
 
@@ -53,6 +55,8 @@ public final class FaultSchedule {
     private final Map<Integer, Cut> divisions = new HashMap<>();
     private List<SimulatedNode> damaged = List.of();
     private @Nullable SimulatedNode misclocked;
+    private @Nullable Twin twin;
+    private int twins;
     private boolean isDamagePending;
     private boolean isStopped;
 
@@ -73,7 +77,7 @@ public final class FaultSchedule {
 
     /** How many faults there have been. */
     public int count() {
-        return counts.values().stream().mapToInt(Integer::intValue).sum();
+        return counts.values().stream().mapToInt(Integer::intValue).sum() + twins;
     }
 
     public int count(Fault kind) {
@@ -116,8 +120,33 @@ public final class FaultSchedule {
         });
     }
 
+    /** Now and then starts a {@link Twin} of a node, which counts as that node's one bad disk. It needs three replicas. */
+    public void startTwins() {
+        unlessStopped(upTo(LONGEST_TWIN_GAP), () -> {
+            SimulatedNode node = pick(world.nodes());
+            if (isReplicated && mayLoseData()) {
+                isDamagePending = true;
+                twins++;
+                twin = new Twin(world, node, random);
+                unlessStopped(between(SHORTEST_TWIN, LONGEST), () -> {
+                    endTwin();
+                    damage(node, SimulatedNode::crash);
+                });
+            }
+            startTwins();
+        });
+    }
+
     void stop() {
         isStopped = true;
+        endTwin();
+    }
+
+    private void endTwin() {
+        if (twin != null) {
+            twin.end();
+            twin = null;
+        }
     }
 
     private void scheduleNext() {
@@ -136,13 +165,13 @@ public final class FaultSchedule {
     }
 
     private void strike(Moment moment, int group, Host from, Host to) {
-        SimulatedNode sender = world.node(from.name());
+        SimulatedNode sender = world.node(from.nodeName());
         world.trace().note("a fault is aimed at " + moment + " in " + Charter.show(group));
         if (kinds.contains(Fault.PARTITION) && (kinds.size() == 1 || random.nextBoolean())) {
             counts.merge(Fault.PARTITION, 1, Integer::sum);
             divideGroup(group, from);
         } else {
-            tryInject(pick(kinds), random.nextBoolean() ? sender : world.node(to.name()));
+            tryInject(pick(kinds), random.nextBoolean() ? sender : world.node(to.nodeName()));
         }
     }
 

@@ -38,6 +38,7 @@ final class Fleet {
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final Function<String, Costs> costs;
     private int operators;
+    private int twins;
 
     Fleet(Plan plan, Engine engine, Calendar calendar) {
         this.engine = engine;
@@ -68,10 +69,20 @@ final class Fleet {
     }
 
     SimulatedNode addNode(String machine, String name, String region) {
-        Host host = network.addHost(machine, region, new Peer.Node(name), costs.apply(machine));
-        SimulatedNode node = new SimulatedNode(host, starter, engine.trace());
+        SimulatedNode node = startNode(machine, name, region);
         nodes.add(node);
         return node;
+    }
+
+    /** It is not among the {@link #nodes}, so nothing heals it or waits for it. */
+    SimulatedNode startUnlistedTwin(SimulatedNode node) {
+        return startNode(
+                node.name() + "-twin-" + twins++, node.name(), node.host().region());
+    }
+
+    private SimulatedNode startNode(String machine, String name, String region) {
+        Host host = network.addHost(machine, region, new Peer.Node(name), costs.apply(machine));
+        return new SimulatedNode(host, starter, engine.trace());
     }
 
     SimulatedClient addClient(String name, String region, UnaryOperator<ClientOptions> change, Waiter waiter) {

@@ -191,6 +191,10 @@ public final class World {
         return fleet.addNode(node.name() + "-twin", node.name(), node.host().region());
     }
 
+    SimulatedNode startUnlistedTwin(SimulatedNode node) {
+        return fleet.startUnlistedTwin(node);
+    }
+
     public SimulatedNode node(String name) {
         return fleet.node(name);
     }

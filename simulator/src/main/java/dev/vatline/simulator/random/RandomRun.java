@@ -99,6 +99,9 @@ public final class RandomRun {
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), setting.faultGap(dice));
         schedule.aimAtConsensus();
+        if (setting.hasTwins()) {
+            schedule.startTwins();
+        }
         areFaultsOn = true;
         operator.start();
         if (setting.hasBugs()) {

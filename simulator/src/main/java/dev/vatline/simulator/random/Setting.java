@@ -169,6 +169,11 @@ public record Setting(
         return seed % 7 < 2 && !isTimed;
     }
 
+    /** Whether second processes are started under nodes' names. A region that is lost must not live on in one. */
+    boolean hasTwins() {
+        return seed % 9 == 4 && replicas == 3 && !chores.contains(Chore.ABANDON);
+    }
+
     boolean hasFiniteProcessors() {
         return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
     }

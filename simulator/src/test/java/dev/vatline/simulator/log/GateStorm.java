@@ -83,6 +83,43 @@ final class GateStorm {
             }
             heal();
         }
+        if (!group.regions.isEmpty()) {
+            releaseWhileLeaving();
+            heal();
+        }
+    }
+
+    /**
+     * A follower that is not heard still releases batches, as its replica is moved away and the other follower is cut off. Then
+     * the leader forgets, and each link may be cut before or after its gate has opened.
+     */
+    private void releaseWhileLeaving() {
+        group.run(3000);
+        Machine leader = group.leader();
+        List<Machine> followers = group.followers();
+        Machine unheard = followers.get(random.nextInt(2));
+        Machine other = followers.get(1 - followers.indexOf(unheard));
+        mayHarm = true;
+        copyDisk(leader);
+        group.blocked.add(List.of(unheard.id, leader.id));
+        group.run(random.nextInt(1000));
+        keepers.moveFrom(unheard.id);
+        for (int millis = 0; millis < 2000 && leader.status().learners().isEmpty(); millis++) {
+            group.run(1);
+        }
+        group.isolate(other.id);
+        for (int batch = random.nextInt(20); batch > 0; batch--) {
+            leader.write();
+        }
+        group.run(random.nextInt(400));
+        forget(leader);
+        group.blocked.clear();
+        for (int cut = 0; cut < 2; cut++) {
+            int peer = (random.nextBoolean() ? leader : other).id;
+            group.blocked.addAll(List.of(List.of(unheard.id, peer), List.of(peer, unheard.id)));
+            group.run(random.nextInt(200));
+        }
+        load(3000);
     }
 
     private void anyFaults() {

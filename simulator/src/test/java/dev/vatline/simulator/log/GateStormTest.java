@@ -1,9 +1,18 @@
 package dev.vatline.simulator.log;
 
+import static java.lang.constant.ConstantDescs.CD_Integer;
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Message;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.oracle.Ablation;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -48,6 +57,31 @@ final class GateStormTest {
         assertThat(LongStream.range(0, 2000)
                         .mapToObj(fault.copyOf(Symptom.class))
                         .anyMatch(symptom -> symptom.contains("a commit is lost")))
+                .isTrue();
+    }
+
+    @Test
+    void aFloorFromOnlyTheVotersOfTheBestLogWouldBeFound() throws ReflectiveOperationException {
+        ClassDesc answers = ClassDesc.of("dev.vatline.log.rejoin.Answers");
+        ClassDesc answer = ClassDesc.of(Message.Answer.class.getName());
+        ClassDesc members = ClassDesc.of(Members.class.getName());
+        Ablation fault = new Ablation(
+                "dev.vatline.log.rejoin.Answers",
+                "isElectable",
+                code -> code.aload(0)
+                        .invokevirtual(answers, "best", MethodTypeDesc.of(answer))
+                        .invokevirtual(answer, "members", MethodTypeDesc.of(members))
+                        .invokevirtual(members, "voters", MethodTypeDesc.of(CD_List))
+                        .iload(1)
+                        .invokestatic(CD_Integer, "valueOf", MethodTypeDesc.of(CD_Integer, CD_int))
+                        .invokeinterface(CD_List, "contains", MethodTypeDesc.of(CD_boolean, CD_Object))
+                        .ireturn());
+
+        assertThat(LongStream.range(0, 1000)
+                        .map(nth -> 5 * nth + 1)
+                        .mapToObj(fault.copyOf(Symptom.class))
+                        .anyMatch(
+                                symptom -> symptom.contains("keeps batch") || symptom.contains("is on the branch of")))
                 .isTrue();
     }
 }
