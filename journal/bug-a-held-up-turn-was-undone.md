@@ -7,7 +7,7 @@ would have had it [accused](bug-a-turn-stopped-leader-after-leader.md). A page f
 
 **Fix.** A deployed turn has nothing to block on, so its stillness counts only after 30 s. For any turn, the clock must not have moved when the stack has been read. A thread that only lacks a processor has to run to show its stack.
 
-**Cost.** A deployed turn that deadlocks inside the JDK holds its thread for 30 s before anything is done. A class-path turn that a page fault holds for 1.5 s is still undone.
+**Cost.** A deployed turn that deadlocks inside the JDK holds its thread for 30 s before anything is done. A class-path turn that stands still inside a native method for 1.5 s is still undone, since a page fault there looks like a slow read of a file, which counts toward its limit.
 
 **Test.** `HeldUpTurnsTest`. The second reading of the clock has none.
 

@@ -11,4 +11,7 @@ A frame's delay can only hide a difference, so a slow link fails no move.
 
 **Test.** `ClocksAcrossMovesTest`.
 
+Times are not compared again after the offer. They can then part only if most clocks around one of the kernels jump during the copy. If the target's does, the vat sees what it would have seen had the jump come a moment
+after its arrival. If the source's does, the vat's timers are late, and never early, until the clocks catch up. A second comparison would only shorten that window, since a move cannot be given up after its cut.
+
 Found by: an independent review of cedfcb98, by models.

@@ -8,7 +8,8 @@
 refuses to export or publish an object again with fewer methods. A forwarding object for each export would have refused nothing, but two exports would no longer be equal,
 and their calls would not be in one order.
 
-**Costs.** A program that handed out such a reference must pass `this`, or a new object with only the narrow interface. References that were handed out earlier stay wide.
+**Costs.** A program that handed out such a reference must pass `this`, or a new object with only the narrow interface. References that were handed out earlier stay wide: each is the same name as a wide one,
+and nothing saved says which was meant. To take one back, move the state to a new object.
 
 **Test.** `NarrowExportTest`, `ObjectsTest.anObjectThatIsExportedCannotBeExportedAgainWithFewerMethods`.
 

@@ -8,8 +8,9 @@
 component in `Timer` would have been simpler, but would have changed tables' keys, and broken programs and clients that keep only the number. A step that was saved before its vat had
 a secret is still cancelled by its plain id, unless it waits for promises.
 
-**Costs.** About 17 more bytes in the row of a vat that has had a step. Delayed steps that were saved before the upgrade can be guessed until they have run.
+**Costs.** About 17 more bytes in the row of a vat that has had a step. Delayed steps that were saved before the upgrade can be guessed until they have run. That cannot be cured: their
+true timers are those very numbers, and are held by clients and in saved state, where no release noted which steps had been given one.
 
-**Test.** `TimersTest`.
+**Test.** `TimersTest`, in which `norDoesAGuessCancelAStepFromThen` is expected to fail.
 
 Found by: an independent review of cedfcb98, by models.

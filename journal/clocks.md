@@ -71,3 +71,13 @@ And a single replica that starts alone goes by its own clock. Both can fire time
 | The same, only after a long outage | A smaller error still fires them. An idle kernel's stored time is old, so it does not know how long it was down. |
 
 A time in every packet would cure the suspension for calls from other kernels, but not for those from clients, whose clocks are not trusted.
+
+No rule can cure either without breaking another promise. In each there are two histories in which the node sees exactly the same:
+
+| What the node sees | One history | The other |
+|---|---|---|
+| It starts, its clock says two days later, and no peer answers | It was off for two days, so its overdue timers must fire, though its peers may never return | It was off for a minute, so they must not |
+| A call arrives, and both its clocks are where it expects them | Nothing has happened, so it must serve, though its peers may be down | It was suspended for two days, so it must ask them first |
+
+So a cure makes a single replica need another node for every batch, which is what three replicas already do. Two nodes whose clocks disagree after an outage are in the same position, since
+each history has the other's clock wrong. There they wait, as a third node or an operator can end that.

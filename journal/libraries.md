@@ -39,6 +39,8 @@ One run of each on three real nodes, on 32 cores with a load average of 70 to 10
 |---|---|
 | Judge it as the program's is judged | Every library has caches and lazy fields. |
 | A loader for each vat | Each vat would load and compile Jackson again. Not built. |
+| Drop the loaders after each turn that fails | Any caller could then cost a thread half a second with one refused call. A turn that succeeds would still leave state for other vats, and lose it at a failover. Not built. |
+| Undo a library's writes | Most are inside the JDK's collections, which are not rewritten. Not built. |
 | **Call it a cache, and drop it when it may be damaged** | Chosen. An abort can strike half way through an update or an initializer, so one that has a library on its stack replaces both loaders. |
 
 That trusts a program's author not to keep real state in a static library object, and no check can tell state from a cache. Two catch the usual mistakes. One calls

@@ -6,7 +6,7 @@ of kernels. Nothing may be lost or rejected, and a bad version must be reversibl
 **Renaming.** The first idea was `@Formerly("old")`: read the old name and write the new one. It fails on rollback, where the
 old version finds no field of its name and reads a balance of zero. With `@SavedAs("old")` a thing has one saved name for
 ever, and both directions need no conversion. For the same reason an object keeps the fields that the running version does not
-know. The price is that a removed field's references stay alive.
+know. The price is that a removed field's references stay alive, until a migration takes it.
 
 **The check.** Scanning what is really saved would allow more, but it reads every kernel's state and races with the turns
 that go on meanwhile. Instead each program has a schema of all that its versions could have saved, merged at each upgrade, so

@@ -172,13 +172,13 @@ final class TurnServices extends CurrentTurn {
         return scope.mention(References.exported(reference, scope));
     }
 
-    /** Rounded up, so that a step never runs early. */
-    private long millis(@Nullable Instant deadline) {
+    /** Rounded up, so that a step never runs early. A time that has passed is kept, since it gives the step's order. */
+    private static long millis(@Nullable Instant deadline) {
         if (deadline == null || deadline.isAfter(END_OF_TIME)) {
             return Act.Await.NEVER;
         }
-        return deadline.isBefore(now())
-                ? delivery.timeMillis()
+        return deadline.isBefore(Instant.EPOCH)
+                ? 0
                 : deadline.plusNanos(TimeUnit.MILLISECONDS.toNanos(1) - 1).toEpochMilli();
     }
 }

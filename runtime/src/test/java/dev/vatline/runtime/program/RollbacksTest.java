@@ -3,6 +3,8 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.runtime.Bench;
+import dev.vatline.wire.Act;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +58,20 @@ class RollbacksTest {
         assertThat(app.run("")).startsWith("parked: WouldLoseData");
         app.switchTo(2);
         assertThat(app.run("")).isEqualTo(unsorted);
+    }
+
+    @Test
+    void aRemovedFieldKeepsItsReferencesUntilAMigrationTakesIt() {
+        Versions app = new Versions(source("I friend;", "case 'meet' -> friend = new A();", "0"));
+        app.run("meet");
+        assertThat(app.upgrade(source("", "", "0"))).isEmpty();
+        assertThat(app.turn("").acts()).isEmpty();
+        assertThat(app.upgrade(source("record Old(Optional<I> friend) {} @Migration(from = 1) void drop(Old old) {}", "", "0")))
+                .isEmpty();
+
+        assertThat(Bench.acts(app.turn(""), Act.Save.class))
+                .singleElement()
+                .satisfies(save -> assertThat(save.state().references()).isEmpty());
     }
 
     @Test

@@ -282,7 +282,7 @@ class SavedValuesTest {
     void aDelayCanBeAnyDuration() {
         assertThat(Bench.acts(bench.call(store, "run", "longest"), Act.Await.class))
                 .extracting(Act.Await::deadlineMillis)
-                .containsExactly(Act.Await.NEVER, Act.Await.NEVER, Act.Await.NEVER, Bench.NOW_MILLIS);
+                .containsExactly(Act.Await.NEVER, Act.Await.NEVER, Act.Await.NEVER, 0L);
     }
 
     @ParameterizedTest

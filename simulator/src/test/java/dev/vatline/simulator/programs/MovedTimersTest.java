@@ -16,11 +16,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kernel 0 is in the east, 1 in the west and 2 in the south. The name a1 is in the shard of kernel 0. */
 class MovedTimersTest {
     interface Diary extends Remote {
         Promise<Void> noteAt(Instant time, String note);
+
+        Promise<Void> noteEach(List<Instant> times);
 
         Promise<List<String>> notes();
     }
@@ -35,6 +39,12 @@ class MovedTimersTest {
         @Override
         public Promise<Void> noteAt(Instant time, String note) {
             at(time).note(note);
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> noteEach(List<Instant> times) {
+            times.forEach(time -> at(time).note(time.toString()));
             return Promise.done();
         }
 
@@ -105,6 +115,24 @@ class MovedTimersTest {
         world.run(Duration.ofSeconds(21));
 
         assertThat(client.await(diary.notes())).isEqualTo(inOrder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timersWhoseTimesHavePassedFireInTheOrderOfTheirTimes(boolean hasMoved) {
+        Diary diary = diaryOn(0);
+        if (hasMoved) {
+            client.await(move(1));
+        }
+        List<Instant> times = new ArrayList<>(List.of(Instant.MIN));
+        for (int seconds = 1000; seconds > 0; seconds--) {
+            times.add(world.now().minusSeconds(seconds));
+        }
+        client.await(diary.noteEach(times.reversed()));
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(client.await(diary.notes()))
+                .isEqualTo(times.stream().map(Instant::toString).toList());
     }
 
     private Diary diaryOn(int kernel) {

@@ -15,6 +15,7 @@ import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timer is a capability: it cancels its own step, and tells nothing of any other. */
 class TimersTest {
@@ -118,6 +119,24 @@ class TimersTest {
 
         assertThat(plain.id()).isLessThan(1 << 24);
         assertThat(doneInADay()).isEqualTo("paid ");
+    }
+
+    @Test
+    @ExpectedToFail("nothing tells a guess from the plain id that an earlier release gave out as a timer")
+    void norDoesAGuessCancelAStepFromThen() {
+        isOldRelease = true;
+        restart();
+        client.await(desk.pay());
+        Timer own = client.await(desk.remind());
+        isOldRelease = false;
+        restart();
+        client.await(desk.remind());
+
+        for (int step = 1; step <= 400; step++) {
+            var _ = desk.forget(new Timer(own.id() - step));
+        }
+
+        assertThat(doneInADay()).isEqualTo("paid rang rang ");
     }
 
     private void restart() {
