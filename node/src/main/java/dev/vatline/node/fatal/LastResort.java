@@ -123,7 +123,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     private boolean blame(Thread thread, Throwable failure) {
         boolean isAnyAccused = false;
         for (RunningTurn turn : running.all()) {
-            boolean hasFilledHeap = isHeapFull(failure) && turn.allocatedBytes() > GUILTY_BYTES;
+            boolean hasFilledHeap = isHeapFull(failure) && turn.mayHaveKeptBytes() > GUILTY_BYTES;
             if (hasFilledHeap || turn.thread().equals(thread)) {
                 Charge charge = hasFilledHeap ? Charge.FILLED_HEAP : turn.chargeOnFailure();
                 culprits.accuse(turn, charge);

@@ -40,8 +40,10 @@ public final class RunningTurn {
         return Meter.THREADS.getThreadCpuTime(desk.thread.threadId());
     }
 
-    public long allocatedBytes() {
-        return Meter.THREADS.getThreadAllocatedBytes(desk.thread.threadId()) - allocatedBeforeBytes;
+    /** What it has allocated since the heap was last seen half free. */
+    public long mayHaveKeptBytes() {
+        return Meter.THREADS.getThreadAllocatedBytes(desk.thread.threadId())
+                - Math.max(allocatedBeforeBytes, desk.room.allocatedBytes());
     }
 
     /** What can be said if its node or its kernel fails now, for no known reason. */

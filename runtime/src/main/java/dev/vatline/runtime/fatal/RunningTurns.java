@@ -1,6 +1,7 @@
 package dev.vatline.runtime.fatal;
 
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.runtime.program.HeapRoom;
 import dev.vatline.runtime.program.Meter;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class RunningTurns {
     final class Desk {
         final Thread thread = Thread.currentThread();
         final Meter meter = Meter.current();
+        final HeapRoom room = HeapRoom.current();
         private final int line;
         private volatile @Nullable RunningTurn turn;
         private volatile boolean isWritten;

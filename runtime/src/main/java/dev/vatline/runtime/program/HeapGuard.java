@@ -30,6 +30,7 @@ final class HeapGuard {
         if (moreBytes <= MAX_KEPT_BYTES && looksFull(moreBytes)) {
             System.gc();
         }
+        HeapRoom.current().look();
         return looksFull(moreBytes);
     }
 }

@@ -29,6 +29,7 @@ final class Watch {
 
     private final Thread thread;
     private final Meter meter;
+    private final HeapRoom room = HeapRoom.current();
     private long turn;
     private long startedNanos;
     private long lookedNanos;
@@ -40,6 +41,7 @@ final class Watch {
     private @Nullable List<StackTraceElement> caller;
     private long callerSeenNanos;
 
+    /** On the thread that is to be watched. */
     Watch(Thread thread, Meter meter) {
         this.thread = thread;
         this.meter = meter;
@@ -72,6 +74,7 @@ final class Watch {
             excusedNanos += nanos - lookedNanos;
         }
         lookedNanos = nanos;
+        room.look();
         String excess = meter.judge(
                 turn, nanos - startedNanos - excusedNanos, Meter.THREADS.getThreadAllocatedBytes(thread.threadId()));
         if (excess != null) {

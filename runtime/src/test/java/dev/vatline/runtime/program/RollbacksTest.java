@@ -66,7 +66,8 @@ class RollbacksTest {
         app.run("meet");
         assertThat(app.upgrade(source("", "", "0"))).isEmpty();
         assertThat(app.turn("").acts()).isEmpty();
-        assertThat(app.upgrade(source("record Old(Optional<I> friend) {} @Migration(from = 1) void drop(Old old) {}", "", "0")))
+        assertThat(app.upgrade(source(
+                        "record Old(Optional<I> friend) {} @Migration(from = 1) void drop(Old old) {}", "", "0")))
                 .isEmpty();
 
         assertThat(Bench.acts(app.turn(""), Act.Save.class))

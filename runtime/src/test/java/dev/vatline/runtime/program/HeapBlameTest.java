@@ -1,0 +1,63 @@
+package dev.vatline.runtime.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.fatal.Charge;
+import dev.vatline.runtime.fatal.Culprits;
+import dev.vatline.runtime.fatal.RunningTurns;
+import dev.vatline.wire.Outcome;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** A turn is blamed for a full heap if it may have kept a quarter of it. */
+@Isolated
+class HeapBlameTest implements RunningTurns.Slate {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final int PIECE_BYTES = 64 << 10;
+
+    private final RunningTurns running = new RunningTurns(this);
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the allocation.
+    private volatile byte[] piece;
+
+    @Test
+    void garbageThatLeftTheHeapHalfFreeDoesNotCount() {
+        run(() -> {
+            for (int sixteenth = 0; sixteenth < 16; sixteenth++) {
+                allocate(HEAP_BYTES / 16);
+                System.gc();
+                Meter.current().called();
+            }
+        });
+        assertThat(running.all().getFirst().mayHaveKeptBytes()).isLessThan(HEAP_BYTES / 4);
+    }
+
+    private void run(Runnable body) {
+        new Bench(new Culprits(running).around(_ -> {
+                    Meter.current().start(TurnBudget.CLASS_PATH.withTime(Duration.ofMinutes(1)));
+                    try {
+                        body.run();
+                    } finally {
+                        Meter.current().end();
+                    }
+                    return new Turn(List.of(), Outcome.Data.NOTHING);
+                })::run)
+                .call(4, "run");
+    }
+
+    private void allocate(long bytes) {
+        for (long made = 0; made < bytes; made += PIECE_BYTES) {
+            piece = new byte[PIECE_BYTES];
+        }
+    }
+
+    @Override
+    public void write(int line, long object, int messageHash, Charge charge) {}
+
+    @Override
+    public void wipe(int line) {}
+}
