@@ -137,10 +137,17 @@ public final class Replies {
         }
     }
 
-    /** Has a failure of one of this kernel's promises reported as unobserved, if nobody holds that promise any more. */
-    public void watchIfUnwanted(long promise) {
+    /**
+     * Notes that the step whose result is one of this kernel's promises has had its turn, so no failure of that may say
+     * otherwise. One is reported as unobserved if nobody holds the promise any more.
+     */
+    public void stepRan(long promise) {
         Place place = places.edit(promise);
-        if (place != null && !place.isResolved() && place.isUnwanted()) {
+        if (place == null || place.isResolved()) {
+            return;
+        }
+        place.ran = true;
+        if (place.isUnwanted()) {
             places.watchers.add(place.watchers, operator());
         }
     }

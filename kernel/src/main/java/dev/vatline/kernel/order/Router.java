@@ -187,7 +187,7 @@ public final class Router {
                 tell(told.vat(), Mail.Told.of(told));
             }
             case MoveFrame.Answered(long ticket, Answer answer) -> transit.restore(ticket, answer);
-            case MoveFrame.Observe(long resolver) -> replies.watchIfUnwanted(exports.promiseOf(resolver));
+            case MoveFrame.Observe(long resolver) -> replies.stepRan(exports.promiseOf(resolver));
             case MoveFrame.Forget(long name) -> {
                 homes.forget(name);
                 exports.removeCopy(name);

@@ -180,11 +180,11 @@ public final class Sending {
                 resolver, onward != null ? onward : packing.answer(vat, known, Carrier.of(envelope))));
     }
 
-    /** Has the failure of a step's result listed if nobody holds that promise any more, and returns the promise. */
+    /** Tells a step's result that {@linkplain Replies#stepRan the step has run}, and returns that promise. */
     public long watchIfUnwanted(long vat, long resolver) {
         if (Names.maker(resolver) == self) {
             long result = exports.promiseOf(resolver);
-            replies.watchIfUnwanted(result);
+            replies.stepRan(result);
             return result;
         }
         // The vat has moved, and the resolver has stayed. A step's result is named just before its resolver.
