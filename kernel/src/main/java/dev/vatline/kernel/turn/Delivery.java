@@ -72,6 +72,11 @@ public interface Delivery {
     @Nullable
     Outcome outcome(long promise);
 
+    /** As {@link #outcome}, but only to weigh it: a value's bytes may not be in memory, and a failure does not count as seen. */
+    default @Nullable Outcome settled(long promise) {
+        return outcome(promise);
+    }
+
     /** The number by which a program knows a step that it can cancel. No other step's can be guessed from it. */
     default long timerOf(long step) {
         return step;

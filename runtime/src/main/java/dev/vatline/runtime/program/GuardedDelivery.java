@@ -79,6 +79,12 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public @Nullable Outcome settled(long promise) {
+        requireHeadroom();
+        return read(() -> kernel.settled(promise));
+    }
+
+    @Override
     public long timerOf(long step) {
         requireHeadroom();
         return read(() -> kernel.timerOf(step));

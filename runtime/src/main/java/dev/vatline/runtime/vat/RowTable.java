@@ -5,6 +5,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Limits;
+import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
@@ -34,6 +35,9 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** An item takes at least a byte, and reading a date makes about a hundred times its size in garbage. */
     private static final int HANDED_OUT_BYTES = 128 << 10;
+
+    /** The values of settled promises travel with the rows that mention them, though the turn does not read them. */
+    private static final int HANDED_OUT_SETTLED_BYTES = 1 << 20;
 
     private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] LOWEST = {KeyCodec.START};
@@ -171,9 +175,11 @@ public final class RowTable<K, V> implements Table<K, V> {
                 false);
         List<V> values = new ArrayList<>();
         long bytes = 0;
+        long settledBytes = 0;
         for (Delivery.SavedRow row; values.size() < limit && (row = scan.next(limit - values.size())) != null; ) {
             bytes += row.sizeBytes();
-            if (bytes > HANDED_OUT_BYTES && !values.isEmpty()) {
+            settledBytes += SettledValues.sizeBytes(row.value().references(), scope.delivery()::settled, Integer.MAX_VALUE);
+            if ((bytes > HANDED_OUT_BYTES || settledBytes > HANDED_OUT_SETTLED_BYTES) && !values.isEmpty()) {
                 break;
             }
             values.add(value(row.key(), row.value()));

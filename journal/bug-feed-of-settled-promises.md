@@ -1,0 +1,16 @@
+# A feed whose entries held settled promises could never be read
+
+Found by: an independent tester (a model), on real nodes.
+
+**How it showed.** Each of 400 entries held a promise that had settled to 100 KB. Every `read` failed with `TooLarge`, so the consumer never had a position to acknowledge.
+
+**Cause.** A page ended by its rows' own bytes. The values of their settled promises travel with the answer too, and an answer holds 32 MiB.
+
+**Fix.** A page also ends once those values pass 1 MiB. They are weighed without being read. Promises that settle while a page is on its way can still fail that read, but the next one counts them.
+
+**Cost.** Such a feed has shorter pages.
+
+**Still open.** One entry whose own promises settle to more than 32 MiB together cannot be handed out, and stops its feed. `append` cannot refuse it, since they settle later.
+A fix needs a way to pass a settled promise without its value, which the protocol does not have. Skipping the entry would lose it.
+
+**Test.** `FeedOfPromisesTest`. `soCanOneEntryWhosePromisesAreLargerThanAnAnswer` is expected to fail.

@@ -1,0 +1,88 @@
+package dev.vatline.simulator.programs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Feed;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The values of the settled promises in a feed's entries travel with each page. */
+class FeedOfPromisesTest {
+    private static final int RECEIPT_BYTES = 900_000;
+
+    /** Together they are more than one answer can hold. */
+    private static final int RECEIPTS = 40;
+
+    record Posting(List<Promise<byte[]>> receipts) {}
+
+    interface Hub extends Remote {
+        Promise<Void> post(int receipts);
+
+        Promise<byte[]> print();
+
+        Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after);
+    }
+
+    static final class Postings extends Durable<Void> implements Hub {
+        private final Table<Long, Feed.Slot<Posting>> postings = table();
+
+        @Override
+        public Promise<Void> post(int receipts) {
+            List<Promise<byte[]>> printed = new ArrayList<>();
+            while (printed.size() < receipts) {
+                printed.add(export(Hub.class, this).print());
+            }
+            Feed.append(postings, new Posting(printed));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<byte[]> print() {
+            return Promise.of(new byte[RECEIPT_BYTES]);
+        }
+
+        @Override
+        public Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after) {
+            return Feed.read(postings, after);
+        }
+    }
+
+    private final World world =
+            World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+    private final Client client = world.client("east");
+    private final Hub hub = client.await(client.create("hub", Hub.class, Blueprint.of(Postings.class)));
+
+    @Test
+    void aBacklogCanBeRead() {
+        for (int i = 0; i < RECEIPTS; i++) {
+            client.await(hub.post(1));
+        }
+        world.settle();
+
+        for (Feed.Position position = Feed.Position.START; position.number() < RECEIPTS; ) {
+            for (Feed.Entry<Posting> entry : client.await(hub.postings(position))) {
+                assertThat(entry.position().number()).isEqualTo(position.number() + 1);
+                assertThat(client.await(entry.item().receipts().getFirst())).hasSize(RECEIPT_BYTES);
+                position = entry.position();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("an entry travels with the values of all its settled promises, and no answer can hold these")
+    void soCanOneEntryWhosePromisesAreLargerThanAnAnswer() {
+        client.await(hub.post(RECEIPTS));
+        world.settle();
+
+        assertThat(client.await(hub.postings(Feed.Position.START))).hasSize(1);
+    }
+}
