@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pacing and cuts, with caps of a few messages. Each message counts as 1,000 bytes. */
 class CapsTest {
@@ -117,6 +119,63 @@ class CapsTest {
         assertThat(errorOf(client.ask(ann, "pass"))).isEqualTo("ConnectionCut");
         client.tell(ann, "renew");
         assertThat(client.ask(ann, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"field", "row"})
+    void aReferenceThatAnObjectSavesToItselfStaysBrokenUntilItIsRenewed(String where) {
+        long object = refuseASendToItself(where);
+        assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+        client.await(script.move(ann, 1, 2));
+        script.settle();
+        assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+        assertThat(script.seen).doesNotContain("late");
+
+        client.await(script.move(ann, 2, 1));
+        client.tell(object, "renew");
+        script.settle();
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void anObjectThatLetsGoOfItselfIsWholeAgain() {
+        long object = refuseASendToItself("field");
+        client.ask(object, "forget");
+        client.ask(object, "field");
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void soIsOneThatNeverSavedItself() {
+        assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    /** Returns the object, once the cut is over. */
+    private long refuseASendToItself(String first) {
+        script.on("make", play -> play.returns(play.makeObject()));
+        script.on("field", play -> play.act(new Act.Save(play.self(), value("", play.self()))));
+        script.on("row", play -> play.act(new Act.Put(play.self(), new byte[] {1}, value("", play.self()))));
+        script.on("forget", play -> play.act(new Act.Save(play.self(), value(""))));
+        script.on("again", play -> play.returns(play.call(play.self(), value("late"))));
+        script.on("renew", play -> play.act(new Act.Renew(play.self())));
+        script.on("flood", play -> {
+            Act.MakePromise made = play.makePromise();
+            numbered("m", 60)
+                    .forEach(text -> play.act(new Act.Send(made.promise(), padded(text, MESSAGE_BYTES), Names.NONE)));
+            play.act(new Act.Save(play.self(), value("", made.resolver())));
+        });
+        script.on(
+                "release",
+                play -> play.act(
+                        new Act.Resolve(play.delivery.state().references()[0], new Outcome.Reference(play.self()))));
+        long object = client.ask(ann, "make").references()[0];
+        client.ask(object, first);
+        client.ask(ann, "flood");
+        assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+        client.tell(ann, "release");
+        script.rig.clock.runFor(60_000);
+        assertThat(script.kernel(1).backlogs(1)).isEmpty();
+        return object;
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** An object or a resolver, at its home. */
 public final class Export {
@@ -23,6 +25,9 @@ public final class Export {
 
     /** Whether its own vat's reference to it is stranded, while that vat has no entry for it. */
     boolean isStrandedForOwner;
+
+    /** What else has broken the reference that it saves to itself, while its vat has no entry for it. */
+    Outcome.@Nullable Failure cutForOwner;
 
     Export(long vat, long promise) {
         this.vat = vat;
@@ -45,8 +50,11 @@ public final class Export {
 
     void write(Encoder out) {
         out.name(vat).name(promise).number(count).number(collectedBy).choice(rows);
-        if (isStrandedForOwner) {
-            out.flag(true);
+        if (isStrandedForOwner || cutForOwner != null) {
+            out.flag(isStrandedForOwner);
+        }
+        if (cutForOwner != null) {
+            cutForOwner.write(out);
         }
     }
 
@@ -56,6 +64,7 @@ public final class Export {
         export.collectedBy = in.number();
         export.rows = in.choice(HISTORIES);
         export.isStrandedForOwner = in.remaining() > 0 && in.flag();
+        export.cutForOwner = in.remaining() > 0 ? Outcome.readFailure(in) : null;
         return export;
     }
 }

@@ -8,12 +8,22 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Successors;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
 public final class Exports {
+    /** Reads an object's saved fields. */
+    public interface States {
+        @Nullable
+        Value of(long vat, long object);
+    }
+
+    public States states = (_, _) -> null;
+
     private final Table<Export> exports;
     private final int self;
     private final Homes homes;
@@ -47,7 +57,15 @@ public final class Exports {
     public void noteRow(long object, @Nullable Value row) {
         Export export = exports.edit(object, 0);
         if (export != null) {
-            export.rows = export.rows.after(row);
+            export.rows = export.rows.after(object, row);
+        }
+    }
+
+    /** Follows each change to an object's fields. One that lets go of itself is whole when it next has itself. */
+    public void noteState(long object, @Nullable Value before, Value after) {
+        Export export = mentions(before, object) && !mentions(after, object) ? exports.peek(object, 0) : null;
+        if (export != null && export.cutForOwner != null && export.rows != RowHistory.MENTIONING_OWNER) {
+            Objects.requireNonNull(exports.edit(object, 0)).cutForOwner = null;
         }
     }
 
@@ -123,6 +141,21 @@ public final class Exports {
         }
     }
 
+    /** Remembers that a vat's reference is broken, if the object is its own and may have saved that reference. */
+    void breakForOwner(long vat, long object, Outcome.Failure cut) {
+        Export export = exports.peek(object, 0);
+        if (export == null
+                || export.vat != vat
+                || !(export.rows == RowHistory.MENTIONING_OWNER || mentions(states.of(vat, object), object))) {
+            return;
+        }
+        if (cut.equals(Errors.stranded())) {
+            strandForOwner(vat, object);
+        } else {
+            Objects.requireNonNull(exports.edit(object, 0)).cutForOwner = cut;
+        }
+    }
+
     /** Undoes {@link #strandForOwner}, and returns whether there was anything to undo. */
     boolean takeStranded(long vat, long object) {
         Export export = exports.peek(object, 0);
@@ -131,6 +164,27 @@ public final class Exports {
         }
         Objects.requireNonNull(exports.edit(object, 0)).isStrandedForOwner = false;
         return true;
+    }
+
+    /** Forgets any other break that {@link #breakForOwner} has kept, and returns it. */
+    Outcome.@Nullable Failure takeCut(long vat, long object) {
+        Export export = Names.kind(object) == Names.Kind.OBJECT && mayBeHere(object) ? exports.peek(object, 0) : null;
+        Outcome.Failure cut = export == null || export.vat != vat ? null : export.cutForOwner;
+        if (cut != null) {
+            Objects.requireNonNull(exports.edit(object, 0)).cutForOwner = null;
+        }
+        return cut;
+    }
+
+    static boolean mentions(@Nullable Value value, long name) {
+        if (value != null) {
+            for (long each : value.references()) {
+                if (each == name) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** The vat of the object that a frame is for, or {@link Names#NONE} if neither the frame nor this kernel knows it. */

@@ -14,6 +14,7 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 
 /**
@@ -95,10 +96,14 @@ public final class Handles {
 
     /**
      * Follows the removal of a vat's entry. A vat cannot let go of its own object, which always has itself at hand. So if its
-     * calls to that were lost on a detour, its next entry must be stranded too.
+     * calls to that were lost on a detour, its next entry must be stranded too. Nor does an object's saved mention of itself
+     * keep the entry, so a break must outlast that.
      */
     void keepStranded(long vat, Entry entry) {
         Handle handle = entry.handle;
+        if (entry.cut != null) {
+            exports.breakForOwner(vat, handle.name, entry.cut);
+        }
         if (abandonments.isEmpty() || Names.kind(handle.name) != Names.Kind.OBJECT || !homes.hasMoved(vat)) {
             return;
         }
@@ -109,8 +114,12 @@ public final class Handles {
         }
     }
 
-    /** Breaks a new entry if the last one was {@linkplain #keepStranded stranded}. */
+    /** Breaks a new entry if the last one was {@linkplain #keepStranded stranded or broken}. */
     void restoreStranded(long vat, Entry entry) {
+        Outcome.Failure cut = exports.takeCut(vat, entry.handle.name);
+        if (cut != null) {
+            entry.breakWith(cut);
+        }
         if (!abandonments.isEmpty() && exports.takeStranded(vat, entry.handle.name)) {
             entry.breakWith(Errors.stranded());
         }

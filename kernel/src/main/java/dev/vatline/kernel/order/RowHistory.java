@@ -16,16 +16,21 @@ public enum RowHistory {
     /** Some have been removed. The store should now know which rows are new, so that a short life leaves no trace. */
     CHANGING,
     /** One has mentioned a name. A change must now release what the old row mentioned. */
-    MENTIONING;
+    MENTIONING,
+    /** One has mentioned the object itself, which no c-list counts. */
+    MENTIONING_OWNER;
 
     /** @param row null for a removal */
-    RowHistory after(@Nullable Value row) {
+    RowHistory after(long owner, @Nullable Value row) {
+        if (Exports.mentions(row, owner)) {
+            return MENTIONING_OWNER;
+        }
         RowHistory change = row == null ? CHANGING : row.references().length > 0 ? MENTIONING : GROWING;
         return BinaryOperator.<RowHistory>maxBy(Comparator.naturalOrder()).apply(this, change);
     }
 
     /** Whether a row must be fetched before {@code row} replaces it, or before it is removed if that is null. */
     public boolean needsOldRow(@Nullable Value row) {
-        return this == MENTIONING || (this == CHANGING && row != null);
+        return this == MENTIONING || this == MENTIONING_OWNER || (this == CHANGING && row != null);
     }
 }

@@ -45,6 +45,7 @@ public final class Heap {
         this.clists = clists;
         this.exports = exports;
         states = store.table(Space.STATES, Value::write, Value::read);
+        exports.states = states::peek;
     }
 
     @Nullable
@@ -59,7 +60,9 @@ public final class Heap {
 
     public void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());
-        clists.replace(vat, object, states.put(vat, object, state), state);
+        Value before = states.put(vat, object, state);
+        clists.replace(vat, object, before, state);
+        exports.noteState(object, before, state);
     }
 
     public void removeState(long vat, long object) {
