@@ -290,8 +290,8 @@ public final class Node implements Acceptor {
         public void received(Sender sender, PeerMessage.ForNode message) {
             switch (message) {
                 case PeerMessage.OfMap ofMap -> map.received(sender, ofMap);
-                // It comes only on the control path, which takes it itself.
-                case PeerMessage.Accusation _ -> {}
+                // They come only on the control path, which takes them itself.
+                case PeerMessage.Accusation _, PeerMessage.Dismissal _ -> {}
                 case PeerMessage.OfClocks ofClocks -> clocks.received(sender, ofClocks);
                 case PeerMessage.Ask(long id, byte[] request) -> {
                     sender.reply(new PeerMessage.Here(self.charter().version()));

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,10 @@ public final class KernelDriver {
     private final KernelClock clock;
     private final Outlet outlet;
     private final Recorder recorder;
-    private final Runnable afterStep;
+
+    /** Is called after each step, and may give something to run once that step has committed. */
+    private final Supplier<@Nullable Runnable> afterStep;
+
     private final LoopPressure pressure;
 
     private final Gathering gathering = new Gathering();
@@ -116,7 +120,7 @@ public final class KernelDriver {
             ClusterTime time,
             Outlet outlet,
             Recorder recorder,
-            Runnable afterStep) {
+            Supplier<@Nullable Runnable> afterStep) {
         this.afterStep = afterStep;
         this.id = id;
         this.kernel = kernel;
@@ -314,7 +318,10 @@ public final class KernelDriver {
             fail(e);
         }
         // After any other error the process ends, and must still know which turn was running.
-        afterStep.run();
+        Runnable onCommit = afterStep.get();
+        if (onCommit != null) {
+            confirm(onCommit);
+        }
     }
 
     private void advance() {

@@ -93,8 +93,11 @@ public final class ControlPath implements Channels.Events {
         if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
             sender.reply(new PeerMessage.Excuse(excuse.group(), false));
         }
-        if (message instanceof PeerMessage.Accusation(Culprit culprit)) {
-            culprits.hear(culprit);
+        if (message instanceof PeerMessage.Accusation(Culprit culprit) && !culprits.hear(culprit)) {
+            sender.reply(new PeerMessage.Dismissal(culprit.id()));
+        }
+        if (message instanceof PeerMessage.Dismissal(long accusation)) {
+            culprits.hearDismissal(accusation);
         }
         if (message instanceof PeerMessage.ForGroup forGroup) {
             replicas.accept(sender, forGroup);
@@ -108,7 +111,9 @@ public final class ControlPath implements Channels.Events {
         loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
         followCharter();
         seats.forEach(seat -> seat.holders().forEach(holder -> channels.warm(holder, Lane.CONTROL)));
-        culprits.tick(PeerPolicy.TICK_NANOS / 1_000_000).forEach(this::accuse);
+        culprits.tick(PeerPolicy.TICK_NANOS / 1_000_000)
+                .forEach(culprit -> announce(new PeerMessage.Accusation(culprit)));
+        culprits.dismissals().forEach(id -> announce(new PeerMessage.Dismissal(id)));
         for (Watched each : watched) {
             if (each.lateTicks++ == 0) {
                 each.channels.loop.execute(() -> report(each));
@@ -119,12 +124,12 @@ public final class ControlPath implements Channels.Events {
     }
 
     /** Tells all who could lead one of this node's kernels next. */
-    private void accuse(Culprit culprit) {
+    private void announce(PeerMessage message) {
         seats.stream()
                 .flatMap(seat -> seat.holders().stream())
                 .distinct()
                 .filter(holder -> holder != self.id())
-                .forEach(holder -> channels.send(holder, Lane.CONTROL, new PeerMessage.Accusation(culprit), false));
+                .forEach(holder -> channels.send(holder, Lane.CONTROL, message, false));
     }
 
     /** On the watched loop. */

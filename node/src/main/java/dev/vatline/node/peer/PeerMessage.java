@@ -144,6 +144,9 @@ public sealed interface PeerMessage {
     /** A turn has stopped the sender, or may have. Whoever leads its kernel next must know. */
     record Accusation(Culprit culprit) implements ForNode {}
 
+    /** The turn that this accusation named has been parked or has ended well, and that has committed. */
+    record Dismissal(long accusation) implements ForNode {}
+
     record WhoLeads(int group) implements ForGroup {}
 
     /** The leader of this term has stepped down with no successor, so its followers need not wait for its silence. */
@@ -283,6 +286,7 @@ public sealed interface PeerMessage {
                                 (packet, to) ->
                                         to.number(packet.from).number(packet.to).bytes(packet.message));
             case Accusation(Culprit culprit) -> culprit.write(out.tag(58));
+            case Dismissal(long accusation) -> out.tag(57).number(accusation);
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
@@ -366,6 +370,7 @@ public sealed interface PeerMessage {
                         in.count(),
                         in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
             case 58 -> new Accusation(Culprit.read(in));
+            case 57 -> new Dismissal(in.number());
             case 6 -> new Lossy();
             case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.flag(), LoadReport.read(in));
             case 8 -> new Fetch(in.number());

@@ -7,6 +7,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accusations that one process knows of, and what its kernels do about them. A proven culprit is parked once in each
- * leadership, so an operator's retry runs it. A suspect is tried, and is proven only if that try fails too. Any thread
- * can use this.
+ * The accusations that one process knows of, and what its kernels do about them. A proven culprit is parked, and an
+ * operator's retry runs it. A suspect is tried, and is proven only if that try fails too. Once the parking or the try has
+ * committed, the accusation is dismissed, or it would fall on later turns with equal messages. Any thread can use this.
  */
 public final class Culprits {
     /** How long a peer's accusation lasts after it was last repeated. An election takes seconds. */
@@ -25,7 +26,7 @@ public final class Culprits {
     /** How long a node repeats what ended its last process. Its peers may be down as well. */
     private static final long INHERITED_MILLIS = 600_000;
 
-    /** How long a node repeats an accusation that it has survived. */
+    /** How long a node repeats an accusation that it has survived, or a dismissal. */
     private static final long WITNESSED_MILLIS = 10_000;
 
     private static final class Known {
@@ -42,7 +43,15 @@ public final class Culprits {
         }
     }
 
+    /** A dismissal is kept for as long as the accuser may repeat itself, and announced until {@code announcedMillis}. */
+    private record Dismissal(long untilMillis, long announcedMillis) {}
+
     private final Map<Long, Known> known = new ConcurrentHashMap<>();
+    private final Map<Long, Dismissal> dismissed = new ConcurrentHashMap<>();
+
+    /** The accusations that each thread's present step has dealt with. */
+    private final Map<Thread, List<Long>> dealtWith = new ConcurrentHashMap<>();
+
     private final RunningTurns running;
     private volatile long elapsedMillis;
 
@@ -60,33 +69,57 @@ public final class Culprits {
         note(culprit, true, INHERITED_MILLIS);
     }
 
-    public void hear(Culprit culprit) {
-        note(culprit, false, HEARD_MILLIS);
+    /** Returns false if the accusation has been dismissed, which the accuser should be told. */
+    public boolean hear(Culprit culprit) {
+        return note(culprit, false, HEARD_MILLIS) != null;
+    }
+
+    /** Takes a peer's word that an accusation has been dealt with. */
+    public void hearDismissal(long id) {
+        dismiss(id, 0);
     }
 
     /** Accuses a turn that is running here. It is safe to repeat. */
     public void accuse(RunningTurn turn, Charge charge) {
         Culprit culprit = turn.accuse(charge);
-        note(culprit, true, WITNESSED_MILLIS).metIn = turn.opening();
+        Known entry = note(culprit, true, WITNESSED_MILLIS);
+        if (entry != null) {
+            entry.metIn = turn.opening();
+        }
     }
 
     /** Lets time pass, and returns the accusations that this node's peers should hear now. */
     public List<Culprit> tick(long passedMillis) {
-        if (known.isEmpty()) {
+        if (known.isEmpty() && dismissed.isEmpty()) {
             return List.of();
         }
         long nowMillis = elapsedMillis + passedMillis;
         elapsedMillis = nowMillis;
         known.values().removeIf(each -> each.untilMillis < nowMillis);
+        dismissed.values().removeIf(each -> each.untilMillis < nowMillis);
         return known.values().stream()
                 .filter(each -> each.isOwn)
                 .map(each -> each.culprit)
                 .toList();
     }
 
-    /** Says that this thread's kernel has finished with the turns that it began. */
-    public void stepEnded() {
+    /** The ids of the accusations whose dismissal this node's peers should hear now. */
+    public List<Long> dismissals() {
+        return dismissed.entrySet().stream()
+                .filter(each -> each.getValue().announcedMillis > elapsedMillis)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /**
+     * Says that this thread's kernel has finished with the turns that it began.
+     *
+     * @return what to run once they have committed, if anything
+     */
+    public @Nullable Runnable stepEnded() {
         running.end();
+        List<Long> ids = dealtWith.isEmpty() ? null : dealtWith.remove(Thread.currentThread());
+        return ids == null ? null : () -> ids.forEach(id -> dismiss(id, WITNESSED_MILLIS));
     }
 
     /** For one opening of a kernel. */
@@ -116,13 +149,25 @@ public final class Culprits {
                     && culprit.messageHash()
                             == Arrays.hashCode(delivery.message().bytes())) {
                 each.metIn = opening;
+                delivery.whenSaved(() -> dealtWith
+                        .computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>())
+                        .add(culprit.id()));
                 gravest = gravest != null && gravest.isProven() ? gravest : culprit.charge();
             }
         }
         return gravest;
     }
 
-    private Known note(Culprit culprit, boolean isOwn, long forMillis) {
+    private synchronized void dismiss(long id, long announceMillis) {
+        known.remove(id);
+        dismissed.putIfAbsent(id, new Dismissal(elapsedMillis + INHERITED_MILLIS, elapsedMillis + announceMillis));
+    }
+
+    /** Returns null if the accusation has been dismissed. */
+    private synchronized @Nullable Known note(Culprit culprit, boolean isOwn, long forMillis) {
+        if (dismissed.containsKey(culprit.id())) {
+            return null;
+        }
         return known.compute(culprit.id(), (_, earlier) -> {
             Known entry = earlier == null ? new Known(culprit, isOwn) : earlier;
             entry.untilMillis = elapsedMillis + forMillis;

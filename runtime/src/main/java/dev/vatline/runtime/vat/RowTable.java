@@ -178,7 +178,8 @@ public final class RowTable<K, V> implements Table<K, V> {
         long settledBytes = 0;
         for (Delivery.SavedRow row; values.size() < limit && (row = scan.next(limit - values.size())) != null; ) {
             bytes += row.sizeBytes();
-            settledBytes += SettledValues.sizeBytes(row.value().references(), scope.delivery()::settled, Integer.MAX_VALUE);
+            settledBytes +=
+                    SettledValues.sizeBytes(row.value().references(), scope.delivery()::settled, Integer.MAX_VALUE);
             if ((bytes > HANDED_OUT_BYTES || settledBytes > HANDED_OUT_SETTLED_BYTES) && !values.isEmpty()) {
                 break;
             }

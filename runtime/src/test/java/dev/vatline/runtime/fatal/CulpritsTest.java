@@ -21,6 +21,7 @@ class CulpritsTest {
         final Culprits culprits = new Culprits(running);
         final List<Charge> slate = new ArrayList<>();
         int turns;
+        Runnable onCommit;
         Bench kernel = open();
 
         Bench open() {
@@ -45,8 +46,14 @@ class CulpritsTest {
 
         boolean parks(long object, int argument) {
             Turn turn = kernel.call(object, "open", argument);
-            culprits.stepEnded();
+            onCommit = culprits.stepEnded();
             return turn.isParked();
+        }
+
+        /** Commits its last turn, and tells other nodes. */
+        void commit(Leader... peers) {
+            onCommit.run();
+            List.of(peers).forEach(peer -> culprits.dismissals().forEach(peer.culprits::hearDismissal));
         }
 
         @Override
@@ -101,6 +108,44 @@ class CulpritsTest {
 
         assertThat(second.slate).containsOnly(Charge.REPEATED);
         assertThat(third.parks(OBJECT, 1)).isTrue();
+    }
+
+    @Test
+    void aSuspectWhoseTryHasCommittedIsNotTriedAgainByALaterLeader() {
+        first.fail(second, null);
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+        second.commit(first);
+
+        first.kernel = first.open();
+        first.fail(third, null);
+        assertThat(first.slate).containsOnly(Charge.SUSPECTED);
+        assertThat(third.parks(OBJECT, 1)).isFalse();
+    }
+
+    @Test
+    void aRetryRunsUnderAnyLeaderOnceTheParkingHasCommitted() {
+        first.fail(second, Charge.STUCK);
+        first.culprits.tick(100).forEach(third.culprits::hear);
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+        second.commit(first, third);
+
+        for (Leader leader : List.of(first, second, third)) {
+            leader.kernel = leader.open();
+            assertThat(leader.parks(OBJECT, 1)).isFalse();
+        }
+    }
+
+    @Test
+    void anAccuserThatMissedTheDismissalIsAnsweredAndANewAccusationCounts() {
+        first.fail(second, Charge.STUCK);
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+        second.commit();
+        second.culprits.tick(61_000);
+
+        assertThat(second.culprits.dismissals()).isEmpty();
+        assertThat(second.culprits.hear(first.culprits.tick(100).getFirst())).isFalse();
+        third.fail(second, Charge.STUCK);
+        assertThat(second.parks(OBJECT, 1)).isTrue();
     }
 
     @Test
