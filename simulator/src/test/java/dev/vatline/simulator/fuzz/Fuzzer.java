@@ -19,6 +19,11 @@ public final class Fuzzer {
         }
     }
 
+    /** Has the target made and its classes loaded before Jazzer starts to time inputs. */
+    public static void fuzzerInitialize() {
+        TARGET.run(TARGET.seeds().getLast());
+    }
+
     public static void fuzzerTestOneInput(byte[] input) {
         TARGET.run(input);
     }
