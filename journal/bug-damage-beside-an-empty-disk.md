@@ -13,3 +13,5 @@ it waits for an election: damage at that moment let it found the group again bes
 **Cost.** None: both only open the gate sooner.
 
 **Tests.** `HiddenDamageTest` and `DamagedFounderTest`.
+
+Found by: a model that reviewed cedfcb98's code and the faults that its documents admitted.

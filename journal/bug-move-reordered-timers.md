@@ -13,3 +13,5 @@ That table holds one instant at a time. At first, if a vat arrived with overdue 
 **Cost.** A row is written and deleted for each tied timer of a moved vat. There is a new space, and a new kind of alarm.
 
 **Test.** `MovedTimersTest`, `TiedAlarmsTest`.
+
+Found by: an independent review of cedfcb98, by models.

@@ -32,3 +32,5 @@ The second is rarer by the ratio of those times. The same argument covers a rest
 while its destination is gone: its disk may predate the end of that move. Two lost disks among the map's three keepers are two lost disks of one group, which no rule survives.
 
 What did change is that [an override now resumes](bug-override-did-not-resume.md) all of these.
+
+Found by: an independent review of cedfcb98, by models.

@@ -3,79 +3,126 @@
 Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [README](../README.md#known-issues) lists those that are open.
 
 - [A POST that curl or Java sent again ran twice](bug-post-is-sent-twice.md)
+- [A POST's answer was cut off after 60 s, although it was being read](bug-slow-answer-was-cut-off.md)
 - [A WebSocket that read slowly behind a buffer was cut](bug-slow-websocket-reader-is-cut.md)
 - [A blueprint's argument reached the wrong constructor](bug-wrong-constructor.md)
+- [A call between two healthy regions can wait for one that is cut off](bug-waits-for-a-region-that-is-cut-off.md)
 - [A call overtook earlier ones on a promise that `abandon` had broken](bug-promise-broken-for-one-holder.md)
 - [A call overtook the resolution that it came through, just after its object had been paced](bug-call-ahead-of-a-resolution-after-pacing.md)
 - [A call site that an overflow broke failed turns until a restart](bug-a-broken-call-site-stayed-broken.md)
+- [A call that a published object had run was reported as `NOT_RUN`](bug-redelivered-call-said-not-run.md)
 - [A call that was made after an override was dropped as a repeat](bug-calls-after-an-override-were-dropped.md)
 - [A caller's promise of the wrong type parked an object for everyone](bug-wrong-type-parks-an-object.md)
 - [A change to a table's key record lost its rows](bug-key-record-changes.md)
+- [A change whose program's shard was lost stayed half made](bug-staged-jar-of-a-lost-shard.md)
+- [A client hung for good when one call passed very many settled results](bug-many-results-hung-a-client.md)
 - [A client's one-way call could be refused without a trace](bug-refused-one-way-call-unlisted.md)
 - [A client's trace depth stopped a link](bug-trace-depth-stops-a-link.md)
 - [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](bug-long-loops-and-streams.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](bug-deployed-caches-no-longer-loaded.md)
+- [A displaced process could be heard again, and a dead one could displace a live one](bug-displaced-processes-were-forgotten.md)
+- [A failure was listed nowhere after `break` or `abandon`](bug-failure-unlisted-after-break-or-abandon.md)
 - [A failure went unlisted if its caller was ended while it waited](bug-ended-vats-failure-unlisted.md)
+- [A feed whose entries held settled promises could never be read](bug-feed-of-settled-promises.md)
 - [A feed with a backlog could never be read](bug-feed-backlog.md)
-- [A field that was renamed on the class path read as zero](bug-class-path-renames.md)
+- [A few large results at once ran a node out of heap](bug-large-results-ended-a-node.md)
+- [A field or a table that was renamed on the class path started afresh](bug-class-path-renames.md)
+- [A follower never caught up while its packets were reordered](bug-follower-never-caught-up.md)
+- [A former leader of the map refused a valid token for good](bug-former-map-leader-refused-a-token.md)
 - [A guessed timer cancelled any step of its vat](bug-timers-could-be-guessed.md)
 - [A hung disk stopped a kernel that had two sound replicas](bug-hung-disk-stopped-a-kernel.md)
 - [A kernel ran out of names after 134 million sessions](bug-sessions-use-up-names.md)
 - [A kernel served from empty or old disks, and `status` called it healthy](bug-kernels-served-from-empty-or-old-disks.md)
+- [A kernel serves from folders that are only moments old](bug-folders-that-are-moments-old.md)
+- [A kernel stays down after an override gives up a commit that a peer saw](bug-a-contradicted-kernel-stays-down.md)
 - [A kernel stopped on reading a large answer that it had deleted](bug-deleted-answer-was-read.md)
 - [A kernel that an override had resumed stopped again](bug-an-override-was-forgotten.md)
+- [A kernel was retired into a dead heir, and could then only be abandoned](bug-heir-was-dead.md)
+- [A keyed POST's failure was listed nowhere if its caller had gone](bug-keyed-failure-unlisted.md)
+- [A keyed call that waited through `abandon` could run twice](bug-lost-key-outlived-by-its-call.md)
 - [A large program could be deployed and never upgraded](bug-large-program-never-upgrades.md)
 - [A large value never crossed a slow link](bug-slow-link-looks-dead.md)
 - [A leader whose disk hung stopped a kernel that had two sound replicas](bug-leaders-hung-disk-stopped-a-kernel.md)
+- [A local restore refused the backup of a spread cluster with a retired region](bug-local-restore-after-a-retired-region.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](bug-lone-replica-dropped-a-damaged-write.md)
+- [A map's keys could not be migrated from strings](bug-map-keys-not-migrated.md)
 - [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
 - [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
+- [A neighbour keeps the effects of a batch that an abandoned kernel had taken back](bug-taken-back-batch-of-an-abandoned-kernel.md)
+- [A new cluster asked for an override when its only joined founder was damaged](bug-damaged-founder-looked-old.md)
 - [A new kernel, or a replica's move, waited for a dead node for ever](bug-changes-waited-for-a-dead-node.md)
+- [A pause of a few seconds and then one lost machine stopped a kernel](bug-pause-cost-a-vote.md)
 - [A preview that was let go and came again wedged its session](bug-preview-shown-twice.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](bug-lost-history-of-a-program.md)
+- [A promise retired early when a move's source was lost](bug-count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](bug-frame-storm-during-a-merge.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](bug-call-to-a-kernel-that-does-not-exist.md)
+- [A record that replaced one in the same form was not converted](bug-replaced-record-not-converted.md)
 - [A reference exported under a narrow interface gave the whole object](bug-narrow-export-gave-whole-object.md)
+- [A refused call vanished if its result was ignored](bug-ignored-refusal-vanished.md)
 - [A region that was lost during `placement spread` could not be abandoned](bug-loss-while-spreading.md)
+- [A region that was lost during a merge took a healthy heir and its vats with it](bug-lost-retiring-kernel-took-its-heir.md)
+- [A region with two of the map's replicas could not be drained](bug-region-with-two-keepers-never-drained.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](bug-restores-took-the-past-for-their-own.md)
 - [A result that settled after it was passed escaped the hard cap](bug-late-answers-uncounted.md)
+- [A retiring kernel's clients wait for the map during a merge](bug-clients-wait-for-the-map-during-a-merge.md)
 - [A retried failure ended a live vat](bug-retry-ended-a-live-vat.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](bug-revoked-tokens-worked-again.md)
+- [A ring of over 1,000 vats, each `beside` the next, waited for ever](bug-long-ring-of-neighbours.md)
+- [A rollback lost a row's later form, a list's order and fields' sharing](bug-rollback-lost-forms-orders-sharing.md)
+- [A slowed object took no call again after one of its steps had been parked](bug-slowed-object-never-left-its-stall.md)
 - [A small packet or value filled a node's heap](bug-small-input-fills-the-heap.md)
 - [A stage that had completed could not be passed inside `together`](bug-stage-in-a-block-is-released.md)
 - [A step that touched many saved values ran each leader out of heap](bug-steps-that-touch-many-values.md)
 - [A surviving vat answered `Abandoned`](bug-survivor-answers-abandoned.md)
 - [A turn saved state that no turn could read](bug-saved-but-unreadable.md)
+- [A turn that dropped a million references ended its node](bug-dropping-many-references.md)
 - [A turn that its machine held up was undone](bug-a-held-up-turn-was-undone.md)
+- [A turn that was undone counted as a look at a failed result](bug-undone-turn-counted-as-a-look.md)
 - [A turn with a large value put its vat's timers out of order](bug-held-turns-reordered-timers.md)
+- [A turn's garbage got it blamed for a full heap](bug-garbage-blamed-for-a-full-heap.md)
 - [A vat went back to the old version when it moved](bug-move-undid-upgrade.md)
 - [A watcher stayed for each result that was let go early](bug-watchers-of-results-let-go.md)
 - [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)
+- [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](bug-forwarded-call-said-to-have-run.md)
 - [After a long outage, a cluster that carried its load never caught up](bug-no-recovery-after-a-long-outage.md)
 - [After a rollback a feed dropped components, and parked its object](bug-feed-after-rollback.md)
+- [After a second `abandon`, frames went round two kernels for ever](bug-frames-circled-after-a-second-loss.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](bug-backlog-of-a-vat-that-left.md)
 - [An XML reader's features let a document read the node's files](bug-xml-features-read-files.md)
+- [An added field's value depended on when an object next had a turn](bug-first-values.md)
 - [An assignment to a table's field was undone, and some values came back different](bug-saves-that-did-not-last.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](bug-effect-outlived-its-cause.md)
 - [An export hid a record's form](bug-export-hides-forms.md)
 - [An idempotency key expired while its call still waited](bug-key-expires-while-its-call-waits.md)
 - [An object that slept through a version got zero or null](bug-sleeping-objects.md)
 - [An object took no call again, though nothing was parked](bug-stalled-call-never-woken.md)
+- [An object's broken reference to itself mended without `renew`](bug-a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](bug-migration-reads-zero.md)
 - [An override answered "done", and the kernel stayed down](bug-override-did-not-resume.md)
+- [An override split a kernel in two if the cut was recent](bug-a-recent-cut-split-a-kernel.md)
 - [An upgrade skipped a nested migration, rounded saved values or left a new field at zero](bug-upgrades-change-values.md)
 - [An upgrade that failed at `abandon` still ran](bug-change-of-program-at-abandon.md)
+- [An upgrade with a migration put null into old records](bug-null-in-an-earlier-form.md)
 - [Answers to POSTs that nobody read could end a node](bug-unread-answers-end-a-node.md)
 - [Backpressure deadlocked a JavaScript caller](bug-answers-wait-behind-calls.md)
 - [Callbacks that waited for a full queue lost their order, and each got a thread](bug-full-queue-reorders-callbacks.md)
 - [Calls waited for objects that no process would take up](bug-calls-wait-for-a-closed-client.md)
 - [Checkpoints that the second release wrote did not open](bug-released-checkpoints-did-not-open.md)
+- [Confirmed calls were dropped as repeats, after old folders or a change of leader](bug-new-calls-took-lost-numbers.md)
 - [Damage beside an empty disk asked for an override, though nothing could be lost](bug-damage-beside-an-empty-disk.md)
+- [Does a call on `p.get()` come through the resolution?](bug-resolution-first-and-plain-values.md)
+- [Five limits that were weighed and left](bug-bounds-that-stay-open.md)
+- [Founders that all started on empty folders founded a new, empty cluster](bug-empty-folders-founded-a-new-cluster.md)
 - [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
+- [From JavaScript, passing a result overtook a call on one of its fields](bug-passed-result-overtook-its-field.md)
+- [JavaScript's `resolve` was answered before it was saved](bug-javascript-decision-unsaved.md)
+- [Keyed POSTs counted against no connection](bug-keyed-posts-were-not-counted.md)
 - [Keyed requests got wrong answers around `abandon`](bug-keys-after-abandon.md)
 - [Keys expired and timers fired just after a machine had slept](bug-stale-time-after-sleep.md)
+- [Loops that kept a result, forwarded a resolver or moved failed with `PathTooLong`](bug-long-paths-of-unheld-promises.md)
 - [Names and vats came apart during `abandon`](bug-directory-during-abandon.md)
 - [One failed sync destroyed a lone replica](bug-failed-manifest-sync.md)
 - [One frame at a gate stopped all retirement on its link](bug-one-stuck-frame-stops-retirement.md)
@@ -88,27 +135,47 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One wrong clock expired keys, with one replica](bug-wrong-clock-expired-keys.md)
 - [Overload reordered the calls that callbacks send](bug-overload-reorders-callbacks.md)
 - [Programs and threads shared a library's classes, which were kept too long](bug-libraries-shared-and-kept-too-much.md)
+- [Retirement stopped behind many stuck targets, or one relayed frame](bug-many-stuck-targets.md)
 - [Retried failures ran out of order after a move](bug-retries-out-of-order-after-move.md)
 - [RocksDB could be closed under a live iterator](bug-cursor-outlived-rocksdb.md)
+- [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
-- [The audit takes POSTs' tickets for leaked timers](bug-audit-counts-tickets.md)
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
+- [The last commits were lost with a damaged replica, though its log had them](bug-damaged-replica-kept-the-last-commits.md)
+- [The oracle excused calls that no cut or loss had touched](bug-oracle-excused-too-much.md)
+- [The oracle took a promise that a waiting step carried as let go](bug-oracle-missed-what-a-step-carries.md)
+- [The result of a step that had run could say `NOT_RUN`](bug-a-step-that-ran-said-not-run.md)
+- [The retry of a keyed POST that had run was answered `NOT_RUN`](bug-keyed-retry-said-not-run.md)
 - [The stricter checks refused sound upgrades and conversions](bug-checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](bug-unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](bug-upgrade-check-missed-code.md)
 - [The values of settled promises were counted nowhere](bug-settled-values-uncounted.md)
+- [Timers whose times had passed fired in the order in which they were set](bug-overdue-timers-out-of-order.md)
+- [Turns on several threads could together fill the heap](bug-turns-together-fill-the-heap.md)
 - [Two intact replicas of three can need an override](bug-second-failure-needs-an-operator.md)
+- [Two kills parked a sound call, and its retry parked it again](bug-an-accusation-outlived-its-turn.md)
+- [Two nodes whose dials crossed closed each other's connections without end](bug-crossed-dials.md)
 - [Two processes under one node's name both voted, and commits were lost](bug-two-processes-under-one-name.md)
-- [Two random runs that abandon still fail](bug-two-runs-that-abandon.md)
+- [Two restores of one backup can give out the same ids](bug-two-restores-repeat-ids.md)
+- [Unused POST tickets outlasted keys and sessions](bug-audit-counts-tickets.md)
 - [Vats moved while `abandon` repaired](bug-moves-during-repairs.md)
 - [Web requests that waited filled a node's heap](bug-waiting-web-requests-fill-the-heap.md)
+- [When a WebSocket ended, one call was skipped and the next ran](bug-javascript-skipped-a-call.md)
 - [Work that the second release left in flight stopped its kernel](bug-released-rows-in-flight.md)
 - [`PathTooLong` came from promises that nobody held](bug-paths-of-promises-that-nobody-holds.md)
+- [`abandon --forget-keys` left no entry in the audit log](bug-forgetting-keys-was-not-audited.md)
 - [`abandon` could fail every time, or end nodes, while it rebuilt the directory](bug-abandon-never-ended.md)
 - [`abandon` failed for ever if the loss caught a surviving kernel's merge](bug-abandon-during-a-merge.md)
 - [`break` on a move left a vat that nobody could end](bug-break-reached-the-directory.md)
 - [`close()` returned although one-way calls were lost](bug-close-hides-lost-sends.md)
+- [`close()` returned normally although sends made after the session's end were lost](bug-close-hid-late-sends.md)
+- [`once` refused a true retry if a set's items had two references each](bug-set-order-refused-a-retry.md)
+- [`once` refused a true retry if a stage that it passed completed at another moment](bug-stage-timing-refused-a-retry.md)
+- [`once` refused the very same request after a garbage collection](bug-collection-refused-a-retry.md)
+- [`placement region` never ended after a region was lost, and could stop a kernel](bug-gathering-after-a-lost-region.md)
+- [`saved()` completed although another thread's one-way send had been refused](bug-saved-missed-another-thread.md)
 - [`status` said healthy while a link was dead](bug-status-misses-a-dead-link.md)
 - [`whenCut` never ran if its reference had been a promise, or its object had moved](bug-wait-for-a-cut-lost-its-reference.md)
+- [`why` said that a client had a call which it had never been given](bug-why-said-a-call-was-given.md)
 - [`why` said that a client which had closed had been given a call](bug-why-says-a-closed-client-has-the-call.md)
