@@ -8,10 +8,11 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** An accusation is dismissed once its turn's parking, or a try that ended, has committed. The leader announces that for 10 s, and for ten minutes every node that heard it answers
 a repeat of the accusation with it. Waiting for the commit keeps a culprit from being run by the next leader when its parking is lost.
+A process that ends writes its accusation's id beside the turn, so the next one repeats the same accusation and not a new one.
 
 **Costs.** A new message between nodes, and one more commit for each accusation.
 
 **What stays.** A node cannot tell a kill from a turn that halts its process. Two kills in two tries in a row of one call, or of equal calls with none run in between since the first was reported, still park it.
-The retry runs it, unless another node that ended in that turn comes back only after the parking. That parks it once more.
+The retry runs it, unless another node that ended in that turn comes back only after the parking. That parks it once more, as `CulpritsTest.aRetryRunsThoughAnotherNodeThatTheTurnEndedComesBackLate` shows. It is expected to fail.
 
-**Test.** `CulpritsTest`. `FatalTurnsIT` shows that a turn that does end nodes is still parked.
+**Test.** `CulpritsTest`, `SlateFileTest`. `FatalTurnsIT` shows that a turn that does end nodes is still parked.

@@ -21,11 +21,12 @@ final class SlateFile implements RunningTurns.Slate {
     private static final String NAME = "running-turns";
     private static final int LINES = 256;
 
-    /** A line is an object, a hash with a charge, and a check of both. It has a cache line to itself. */
+    /** A line is an object, a hash with a charge, a check of both, and the accusation's id or zero. It has a cache line to itself. */
     private static final int LINE_BYTES = 64;
 
     private static final int DETAIL = 8;
     private static final int CHECK = 16;
+    private static final int ID = 24;
 
     private final ByteBuffer page;
     private final List<Culprit> found = new ArrayList<>();
@@ -40,7 +41,9 @@ final class SlateFile implements RunningTurns.Slate {
             if (page.getLong(line * LINE_BYTES + CHECK) == check(object, detail)
                     && charge >= 0
                     && charge < Charge.values().length) {
-                long id = new SplittableRandom().nextLong(1L << 62);
+                // Peers may have dealt with it already, and know it by its id.
+                long told = page.getLong(line * LINE_BYTES + ID);
+                long id = told > 0 ? told : new SplittableRandom().nextLong(1L << 62);
                 found.add(new Culprit(id, object, (int) (detail >> 32), Charge.values()[charge]));
                 wipe(line);
             }
@@ -69,10 +72,13 @@ final class SlateFile implements RunningTurns.Slate {
 
     @Override
     @SuppressWarnings("EnumOrdinal")
-    public void write(int line, long object, int messageHash, Charge charge) {
+    public void write(int line, Culprit culprit) {
         if (line < LINES) {
-            long detail = ((long) messageHash << 32) | charge.ordinal();
-            page.putLong(line * LINE_BYTES, object)
+            long object = culprit.object();
+            long detail =
+                    ((long) culprit.messageHash() << 32) | culprit.charge().ordinal();
+            page.putLong(line * LINE_BYTES + ID, culprit.id())
+                    .putLong(line * LINE_BYTES, object)
                     .putLong(line * LINE_BYTES + DETAIL, detail)
                     .putLong(line * LINE_BYTES + CHECK, check(object, detail));
         }

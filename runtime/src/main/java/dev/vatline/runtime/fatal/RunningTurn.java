@@ -62,7 +62,7 @@ public final class RunningTurn {
 
     /** Writes it down, in case the process ends with no warning. */
     void writeDown(Charge charge) {
-        desk.write(this, object, Arrays.hashCode(message), charge);
+        desk.write(this, new Culprit(0, object, Arrays.hashCode(message), charge));
     }
 
     @SuppressWarnings("EnumOrdinal") // Each charge is another accusation.
@@ -70,7 +70,8 @@ public final class RunningTurn {
         if (firstId == 0) {
             firstId = new SplittableRandom().nextLong(1, 1L << 62);
         }
-        writeDown(charge);
-        return new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge);
+        Culprit culprit = new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge);
+        desk.write(this, culprit);
+        return culprit;
     }
 }

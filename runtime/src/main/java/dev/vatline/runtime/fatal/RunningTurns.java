@@ -17,7 +17,8 @@ public final class RunningTurns {
 
     /** Where a turn is written down so that it outlasts the process. Each thread has a line, numbered from zero. */
     public interface Slate {
-        void write(int line, long object, int messageHash, Charge charge);
+        /** The accusation's id is zero if nobody has heard of it yet. */
+        void write(int line, Culprit culprit);
 
         void wipe(int line);
     }
@@ -48,10 +49,10 @@ public final class RunningTurns {
         }
 
         /** Another thread may write, just as the turn ends. Then one of the two sees what the other did. */
-        synchronized void write(RunningTurn running, long object, int messageHash, Charge charge) {
+        synchronized void write(RunningTurn running, Culprit culprit) {
             isWritten = true;
             if (running.equals(turn)) {
-                Objects.requireNonNull(slate).write(line, object, messageHash, charge);
+                Objects.requireNonNull(slate).write(line, culprit);
             }
         }
 

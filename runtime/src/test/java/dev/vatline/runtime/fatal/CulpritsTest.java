@@ -11,6 +11,7 @@ import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's turn is accused, and another node leads next. */
 class CulpritsTest {
@@ -57,8 +58,8 @@ class CulpritsTest {
         }
 
         @Override
-        public void write(int line, long object, int messageHash, Charge charge) {
-            slate.add(charge);
+        public void write(int line, Culprit culprit) {
+            slate.add(culprit.charge());
         }
 
         @Override
@@ -146,6 +147,19 @@ class CulpritsTest {
         assertThat(second.culprits.hear(first.culprits.tick(100).getFirst())).isFalse();
         third.fail(second, Charge.STUCK);
         assertThat(second.parks(OBJECT, 1)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a second node's accusation, first heard after the parking, cannot be told from one of a later turn")
+    void aRetryRunsThoughAnotherNodeThatTheTurnEndedComesBackLate() {
+        first.fail(third, Charge.STUCK);
+        second.fail(new Leader(), Charge.STUCK);
+        assertThat(third.parks(OBJECT, 1)).isTrue();
+        third.commit(first);
+        second.culprits.tick(100).forEach(third.culprits::hear);
+
+        assertThat(third.parks(OBJECT, 1)).isFalse();
     }
 
     @Test

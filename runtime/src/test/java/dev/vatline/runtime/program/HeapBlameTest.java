@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
-import dev.vatline.runtime.fatal.Charge;
+import dev.vatline.runtime.fatal.Culprit;
 import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.fatal.RunningTurns;
 import dev.vatline.wire.Outcome;
@@ -56,7 +56,7 @@ class HeapBlameTest implements RunningTurns.Slate {
     }
 
     @Override
-    public void write(int line, long object, int messageHash, Charge charge) {}
+    public void write(int line, Culprit culprit) {}
 
     @Override
     public void wipe(int line) {}
