@@ -12,4 +12,5 @@ An object that drops the field is whole again, as for any reference that is let 
 **Costs.** The export row can end in a failure, and has one more value for its rows' history: that one has mentioned the object. Rows are not searched. So an object that has ever put itself in a row
 stays broken until `renew`, and a row that an earlier build wrote counts only once some row that mentions the object is written again.
 
-**Test.** `CapsTest.aReferenceThatAnObjectSavesToItselfStaysBrokenUntilItIsRenewed` and the two after it.
+**Test.** `CapsTest.aReferenceThatAnObjectSavesToItselfStaysBrokenUntilItIsRenewed` and the two after it. `aReferenceToItselfInARowOfAnEarlierBuildStaysBrokenToo` is expected to fail.
+Taking every old row with a reference for such a row would pass it, but would leave `export(this)` broken after a cut for most old objects with a table.

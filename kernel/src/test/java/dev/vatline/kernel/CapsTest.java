@@ -7,17 +7,23 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.order.RowHistory;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pacing and cuts, with caps of a few messages. Each message counts as 1,000 bytes. */
 class CapsTest {
@@ -150,8 +156,32 @@ class CapsTest {
         assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 
-    /** Returns the object, once the cut is over. */
+    @Test
+    @ExpectedToFail("an earlier build did not note which objects' rows mention them, and rows are not searched")
+    void aReferenceToItselfInARowOfAnEarlierBuildStaysBrokenToo() {
+        long object = refuseASendToItself("row", this::noteRowsAsAnEarlierBuildDid);
+        assertThat(client.ask(object, "again")).isInstanceOf(Outcome.Failure.class);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It is stored by position, at the row's end.
+    private void noteRowsAsAnEarlierBuildDid(long object) {
+        script.settle();
+        Machine machine = script.rig.machines.get(1);
+        machine.crash(100);
+        byte[] key = Key.toBytes(Space.EXPORTS, object, 0);
+        byte[] export = machine.rows.get(key).clone();
+        assertThat(export).endsWith(RowHistory.MENTIONING_OWNER.ordinal());
+        export[export.length - 1] = (byte) RowHistory.MENTIONING.ordinal();
+        machine.rows.put(key, export);
+        script.settle();
+    }
+
     private long refuseASendToItself(String first) {
+        return refuseASendToItself(first, _ -> {});
+    }
+
+    /** Returns the object, once the cut is over. */
+    private long refuseASendToItself(String first, LongConsumer beforeCut) {
         script.on("make", play -> play.returns(play.makeObject()));
         script.on("field", play -> play.act(new Act.Save(play.self(), value("", play.self()))));
         script.on("row", play -> play.act(new Act.Put(play.self(), new byte[] {1}, value("", play.self()))));
@@ -170,6 +200,7 @@ class CapsTest {
                         new Act.Resolve(play.delivery.state().references()[0], new Outcome.Reference(play.self()))));
         long object = client.ask(ann, "make").references()[0];
         client.ask(object, first);
+        beforeCut.accept(object);
         client.ask(ann, "flood");
         assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
         client.tell(ann, "release");
