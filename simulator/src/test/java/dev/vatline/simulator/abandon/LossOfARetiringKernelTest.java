@@ -36,7 +36,7 @@ class LossOfARetiringKernelTest {
 
         assertThat(world.map().isAbandoned(RETIRING)).isFalse();
         world.runUntil(() -> world.map().isRetired(RETIRING));
-        assertThatTheHeirsVatIsWhole();
+        assertThatTheBookIsWhole();
     }
 
     /** The kernel is then lost alone, or has got away. */
@@ -50,7 +50,26 @@ class LossOfARetiringKernelTest {
             loseTheSouth();
 
             world.runUntil(() -> world.map().kernel(RETIRING).isGone());
-            assertThatTheHeirsVatIsWhole();
+            assertThatTheBookIsWhole();
+        }
+    }
+
+    /** The kernel then goes with its heir, or returns. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 900, 1250, 1750, 2500})
+    void theHeirsRegionCanBeAbandonedWhileTheKernelMovesThere(int afterMillis) {
+        for (int replicas : List.of(1, 3)) {
+            site = new Site(World.plan().replicas(replicas).start());
+            world = site.world;
+            site.client.await(site.book("book", 0).write("first"));
+            site.amend(new Amendment.Retire(List.of(3), "south"));
+            world.run(Duration.ofMillis(afterMillis));
+
+            loseTheSouth();
+
+            world.runUntil(() -> world.map().kernel(3).holders().stream()
+                    .allMatch(node -> world.map().node(node).region().equals("west")));
+            assertThatTheBookIsWhole();
         }
     }
 
@@ -62,7 +81,7 @@ class LossOfARetiringKernelTest {
         world.node("south-0").destroy();
 
         world.runUntil(() -> world.map().isRetired(RETIRING));
-        assertThatTheHeirsVatIsWhole();
+        assertThatTheBookIsWhole();
     }
 
     @Test
@@ -117,7 +136,7 @@ class LossOfARetiringKernelTest {
         site.repair();
     }
 
-    private void assertThatTheHeirsVatIsWhole() {
+    private void assertThatTheBookIsWhole() {
         assertThat(site.writeFrom(1, "book", "second")).containsExactly("first", "second");
     }
 
