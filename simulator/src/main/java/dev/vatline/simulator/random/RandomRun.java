@@ -1,7 +1,6 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.api.Blueprint;
-import dev.vatline.base.Rows;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
@@ -173,9 +172,7 @@ public final class RandomRun {
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
-                    Rows digested = new DigestedRows(id, rows);
-                    Kernel kernel =
-                            Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
+                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
                 .start();

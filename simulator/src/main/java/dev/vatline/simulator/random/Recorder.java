@@ -1,6 +1,8 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.oracle.Event;
@@ -36,9 +38,7 @@ final class Recorder {
     private final List<Step> steps = new ArrayList<>();
     private final BitSet ofClients = new BitSet();
     private final Map<Ref, Ref> commonNames = new HashMap<>();
-
-    /** By kernel: the steps in the rows of its latest leader. That is all that is known of one that is then lost or retired. */
-    private final Map<Integer, BitSet> latest = new HashMap<>();
+    private final LastLeaders leaders = new LastLeaders();
 
     private long numbers;
 
@@ -66,9 +66,17 @@ final class Recorder {
         steps.add(step);
     }
 
-    Programs watch(int kernel, Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
+    /** Opens a kernel whose turns are recorded. */
+    Kernel open(int id, Rows rows, Programs programs, Settings settings, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
-        latest.put(kernel, own);
+        Kernel kernel = Kernel.open(id, rows, watch(programs, rows, own, trueTime), settings);
+        return Interposed.around(Kernel.class, kernel, "lead", arguments -> {
+            leaders.opened(id, (int) arguments[0], own);
+            return arguments;
+        });
+    }
+
+    private Programs watch(Programs programs, Rows rows, BitSet own, Supplier<Optional<Event>> trueTime) {
         return programs.runningWith(delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
             Turn turn = ScopedValue.where(TURN, notes).call(() -> bugs.mishaps.run(programs, delivery));
@@ -106,17 +114,14 @@ final class Recorder {
 
     /** Runs a second cluster, and then forgets its leaders. The first one's may yet be retired. */
     <T> T aside(Supplier<T> secondCluster) {
-        Map<Integer, BitSet> before = Map.copyOf(latest);
-        T result = secondCluster.get();
-        latest.putAll(before);
-        return result;
+        return leaders.aside(secondCluster);
     }
 
     /** The steps that have committed, given the rows of every surviving kernel at rest. */
     List<Step> history(List<Rows> kernels, List<Integer> gone) {
         BitSet committed = (BitSet) ofClients.clone();
         kernels.forEach(rows -> committed.or(stepsIn(rows)));
-        gone.forEach(kernel -> committed.or(latest.getOrDefault(kernel, new BitSet())));
+        gone.forEach(kernel -> committed.or(leaders.stepsOf(kernel)));
         return committed.stream()
                 .mapToObj(steps::get)
                 .map(new Renaming(commonNames)::apply)
