@@ -9,8 +9,8 @@ final class Interposed {
     private Interposed() {}
 
     static <T> T around(Class<T> type, T target, String methodName, UnaryOperator<Object[]> change) {
-        return type.cast(
-                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
                         return method.invoke(
                                 target, method.getName().equals(methodName) ? change.apply(arguments) : arguments);
