@@ -61,6 +61,10 @@ final class KernelRecords {
         }
     }
 
+    boolean hasBegun(int kernel) {
+        return begun.get(kernel);
+    }
+
     /** Many reports share one commit. */
     void commit() {
         if (hasUncommitted) {

@@ -93,6 +93,7 @@ public final class MapLeader {
         measurements.add(node, checkIn.load());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
+        roll.compare(node, checkIn.led(), kernelsOnlyOn(node));
     }
 
     /** Runs {@code then} once all that has been reported has committed, and nobody can know of a kernel that this leader does not. */
@@ -243,6 +244,14 @@ public final class MapLeader {
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
     private boolean isAlone() {
         return latest.keepers().replicas().size() == 1;
+    }
+
+    private List<Integer> kernelsOnlyOn(int node) {
+        return latest.map().kernels().stream()
+                .filter(seat -> seat.replicas().size() == 1 && seat.holders().equals(List.of(node)))
+                .map(Seat::kernel)
+                .filter(records::hasBegun)
+                .toList();
     }
 
     private ListedMove describe(Decision decision) {

@@ -55,6 +55,37 @@ class ForgottenPastTest {
         assertThat(count(2)).isEqualTo(2);
     }
 
+    /** The folder that is put back would hide whatever had moved there. */
+    @ParameterizedTest(name = "empty: {0}")
+    @ValueSource(booleans = {true, false})
+    void noLoneReplicaMovesToANodeWhoseFolderIsWrong(boolean isEmpty) {
+        start(1);
+        List<SimulatedNode> others = world.nodesIn("west").stream()
+                .filter(node -> node != world.leaderOf(KERNEL))
+                .toList();
+        String drained = world.leaderOf(KERNEL).name();
+        Map<SimulatedNode, Image> old = saveDisks(others);
+        for (int kernel = KERNEL + 1; kernel <= KERNEL + others.size(); kernel++) {
+            try (Client client = clientOn(kernel)) {
+                client.await(Traffic.create(client, "late-" + kernel, kernel));
+            }
+        }
+        world.run(A_WHILE);
+        Map<SimulatedNode, Image> real = saveDisks(others);
+        if (isEmpty) {
+            others.forEach(SimulatedNode::loseDataFolder);
+        }
+        putBack(isEmpty ? Map.of() : old);
+
+        new Operator(world, "east").amend(new Amendment.Drain(drained));
+        world.run(A_WHILE);
+        assertThat(world.leaderOf(KERNEL).name()).isEqualTo(drained);
+
+        putBack(real);
+        assertThat(world.leaderOf(KERNEL)).isIn(others);
+        assertThat(count(2)).isEqualTo(2);
+    }
+
     @Test
     void nothingIsConfirmedBeforeTheKeepersKnowThatTheKernelHasBegun() {
         world = World.plan().replicas(1).start();
