@@ -19,5 +19,5 @@ Three keepers do not found the map either, since their real folders could come b
 **Cost.** Starting again with no data means deleting the spares too. A map that loses all three folders now needs an `override`, as one that loses two does. A node writes outside its data folder,
 and the systemd unit has a second state folder for that. Where nothing outside the data lasts or can be written, nothing tells a restart from a first start, and the bug remains.
 
-**Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` and the two after it, and `SparesTest`. The first used to wipe whole machines, which no design can tell from new ones.
+**Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` and the two after it, and `SparesTest`. `norIsOneThatLosesItsSparesToo` wipes whole machines, and is expected to fail: only an explicit first start could tell them from new ones.
 The simulator's `destroy` still does that, so the other tests and the random runs get no help from spares.

@@ -306,6 +306,21 @@ Someone who did not make these changes read both forms and ran the new ones, exc
 | `DiskFaultsTest` also cuts the power | The simulator's fault had been spoiling a header, and now spoils the last frame | Stricter |
 | `RealDiskTest` waits for a checkpoint past entry 30, where it demanded one at once | Checkpoints are written in the background, and the first round's log is short without one. The wait fails if none comes | The test was wrong. The bounds are the same |
 
+## Spares, loans and paused voters
+
+Someone who did not make these changes read both forms and ran the new ones, except the two storms.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `ForgottenPastTest` loses every data folder, where it wiped every machine | The new form asserts more of what the spares cure. But the old one showed a loss that remains, and that an explicit first start would prevent | **Narrowed, and restored** beside it, as expected to fail |
+| `IncarnationsTest`'s successors come a second apart | One that comes sooner must now wait 0.9 s, by design. Nothing showed that it is then let in | Right, but it left a gap. A new test has that case |
+| `streaming.txt` acknowledges three reversed packets at once | The follower now keeps early entries. Every line is still compared exactly, and the final state is the same | The product changed. As strict |
+| `GateTest` deletes a damaged founder's `no-term` file | That reaches the older rule, but a real founder keeps the file | **Narrowed, and restored.** It runs both ways |
+| `DamagedFounderTest.theKeepersWord*` deletes that file too | The test after it keeps the file, and now passes | Stricter |
+| `HiddenDamageTest` drops loans where the third replica must not lead | With loans it may rightly lead, which the next test demands on every seed. Six of its seven groups stay without a leader, and it now demands that some do | Right, and stricter |
+| `SecondFailureTest` expects a crash and a loss to fail, not a pause and a loss | The pause now passes, in seven forms. The fix's price, a restart early in a pause, had no test | Right. That price is now a test that is expected to fail, and another shows that the wait ends with no override |
+| `Storm` damages disks during the founding, and `GateStorm` has one more round | An excuse was removed. The new round comes last, so earlier faults are the same | Stricter |
+
 ## Reproductions that were adapted
 
 The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.

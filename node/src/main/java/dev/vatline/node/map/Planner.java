@@ -54,7 +54,9 @@ final class Planner {
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
         for (Member node : draft.nodes) {
-            if (node.standing() == Standing.ACTIVE && roll.isPresent(node.id()) && !roll.mayHaveWrongFolder(node.id())) {
+            if (node.standing() == Standing.ACTIVE
+                    && roll.isPresent(node.id())
+                    && !roll.mayHaveWrongFolder(node.id())) {
                 usableByRegion
                         .computeIfAbsent(node.region(), _ -> new ArrayList<>())
                         .add(node.id());

@@ -63,6 +63,16 @@ class IncarnationsTest {
         assertThat(incarnations.meet(0, 5, 2)).isNull();
     }
 
+    @Test
+    void aSuccessorThatComesAtOnceIsLetInWhenTheHolderStaysSilent() {
+        assertThat(incarnations.meet(0, 5, 0)).isNull();
+        assertThat(incarnations.meet(0, 9, 0)).isNotNull();
+
+        assertThat(incarnations.meet(0, 9, 1_000)).isNull();
+        assertThat(incarnations.meet(0, 5, 1_000)).isNotNull();
+        assertThat(incarnations.meet(0, 5, 2_000)).isNotNull();
+    }
+
     private void assertTheFirstStaysOutAfter(int successors) {
         for (long number = 1; number <= 1 + successors; number++) {
             assertThat(incarnations.meet(0, number, number * 1_000)).isNull();

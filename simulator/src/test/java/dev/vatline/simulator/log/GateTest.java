@@ -246,6 +246,14 @@ final class GateTest {
     /** The other two cannot hear each other, so only the first has joined when its log is damaged. */
     @Test
     void norDoesDamageToTheOnlyFounderThatHasJoined() {
+        damageTheOnlyFounder(true);
+        assertThat(damageTheOnlyFounder(false))
+                .as("runs whose damage was not taken for a torn write")
+                .isPositive();
+    }
+
+    /** Returns how often the damage showed. A founder that keeps its mark passes the gate before it can. */
+    private static int damageTheOnlyFounder(boolean keepsMark) {
         int noticed = 0;
         for (int seed = 0; seed < 20; seed++) {
             Group young = new Group(seed, 3, 3, LogTuning.TINY);
@@ -255,8 +263,9 @@ final class GateTest {
             Machine victim = young.machine(0);
             victim.losePower();
             victim.disk.corrupt();
-            // With this file, it would pass the gate before the damage could be seen.
-            victim.disk.storage().disk().folder("replica-7").delete("no-term");
+            if (!keepsMark) {
+                victim.disk.storage().disk().folder("replica-7").delete("no-term");
+            }
             victim.start();
             young.run(1000);
             noticed += victim.status().problem().contains("log") ? 1 : 0;
@@ -264,9 +273,7 @@ final class GateTest {
             young.awaitHealth();
             young.checkEveryReplica();
         }
-        assertThat(noticed)
-                .as("runs whose damage was not taken for a torn write")
-                .isPositive();
+        return noticed;
     }
 
     @Test

@@ -27,7 +27,8 @@ final class HiddenDamageTest {
 
     @Test
     void aThirdThatLacksWhatTheLeaderHadDoesNotLeadWithoutIt() {
-        for (Group group : withHiddenDamage()) {
+        List<Group> groups = withHiddenDamage();
+        for (Group group : groups) {
             group.blocked.add(List.of(0, 2));
             group.commit(1);
             loseSecondDisk(group);
@@ -42,6 +43,7 @@ final class HiddenDamageTest {
 
             assertThat(group.machines).noneMatch(Machine::hasLostCommits);
         }
+        assertThat(groups).as("groups whose third stayed behind").anyMatch(group -> group.leader() == null);
     }
 
     /** The damaged replica's log has the last commit, and the third replica has the rows before it. */

@@ -139,6 +139,15 @@ class ForgottenPastTest {
     }
 
     @Test
+    @ExpectedToFail("machines that keep nothing cannot tell a restart from a first start")
+    void norIsOneThatLosesItsSparesToo() {
+        start(3);
+        wipe(world.nodes());
+
+        assertNeverServes(KERNEL);
+    }
+
+    @Test
     void norIsOneOfASingleNode() {
         world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
         world.settle();

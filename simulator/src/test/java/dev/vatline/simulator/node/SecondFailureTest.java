@@ -71,6 +71,23 @@ class SecondFailureTest {
     }
 
     @Test
+    @ExpectedToFail("a paused node keeps its vote for 15 s, and a replica that restarts must hear every voter")
+    void norDoesItEarlyInItsPause() {
+        restartEarlyInAPause();
+
+        assertServes();
+    }
+
+    @Test
+    void thatWaitEndsWhenThePausedNodeIsRestarted() {
+        restartEarlyInAPause();
+        world.run(Duration.ofSeconds(20));
+        restart(world.node("east-2"));
+
+        assertServes();
+    }
+
+    @Test
     void norDoesOneThatDiesInItsPause() {
         start(World.plan().regions("east"));
         world.node("east-2").pause();
@@ -115,6 +132,13 @@ class SecondFailureTest {
         world.run(A_WHILE);
 
         assertThat(new Operator(world, "south").health().problems()).noneMatch(problem -> problem.contains("map"));
+    }
+
+    private void restartEarlyInAPause() {
+        start(World.plan().regions("east"));
+        world.node("east-2").pause();
+        world.run(Duration.ofSeconds(9));
+        restart(world.node("east-1"));
     }
 
     private void suffer(Failures failures) {
