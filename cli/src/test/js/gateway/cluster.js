@@ -38,6 +38,19 @@ export function batch(secret = token) {
 }
 
 /**
+ * Sends a call to the first node with an idempotency key.
+ * @param {string} key
+ * @param {unknown} call
+ */
+export function keyedPost(key, call, secret = token) {
+  return fetch(`${webs[0]}/call`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${secret}`, "idempotency-key": key },
+    body: JSON.stringify(call),
+  });
+}
+
+/**
  * Cap'n Web's promises are functions, which `assert.rejects` would call.
  * @param {PromiseLike<unknown>} promise
  * @returns {Promise<Error & {type: string, certainty: string, origin: string}>}

@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { batch, failure, openSocket, session } from "./cluster.js";
+import { batch, failure, keyedPost, openSocket, session, until } from "./cluster.js";
 
 /** @param {string[]} words */
 async function vatline(...words) {
@@ -31,12 +31,20 @@ test("a token reaches only its vats, and its sessions end when it is revoked", a
   assert.equal((await failure(vats.lookup("play-0"))).type, "NotAllowed");
   assert.equal((await failure(batch(secret).lookup("play-0"))).type, "NotAllowed");
   const unsettled = failure(play.held());
+  await vats.lookup("play-1").put("revoked", play);
+  const hops = [{ method: "count", arguments: [1] }, { method: "held" }];
+  // biome-ignore lint/suspicious/noThenProperty: It is a key of the request.
+  const posted = keyedPost("revoked", { vat: "play-1", method: "get", arguments: ["revoked"], then: hops }, secret);
+  await until(async () => (await play.items()).length > 0);
 
   await vatline("token", "revoke", "shop");
 
   const error = await unsettled;
   assert.match(error.message, /revoked/);
   assert.equal(error.certainty, "UNKNOWN");
+  const answer = await posted;
+  assert.equal(answer.status, 502);
+  assert.equal((await answer.json()).error.certainty, "UNKNOWN");
   assert.match((await failure(play.add(1))).message, /revoked/);
   assert.match((await failure(batch(secret).lookup("play-1"))).message, /401/);
 });

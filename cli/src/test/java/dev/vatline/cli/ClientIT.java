@@ -152,6 +152,19 @@ class ClientIT {
     }
 
     @Test
+    void anIdleClientHasARefusalListedIfItsResultWasIgnored() throws InterruptedException {
+        client.await(client.once("key", () -> counter.increment(PAYLOAD)));
+        long before = failures();
+
+        client.once("key", counter::sibling);
+
+        while (failures() <= before) {
+            Thread.sleep(100);
+        }
+        assertThat(client.await(counter.increment(PAYLOAD))).isEqualTo(2);
+    }
+
+    @Test
     void aWrongTokenIsRefusedWithTheReason() {
         assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken("wrong")))
                 .isInstanceOf(Failure.class)
@@ -197,6 +210,10 @@ class ClientIT {
 
             assertThat(steps).isEqualTo(IntStream.range(0, 40).boxed().toList());
         }
+    }
+
+    private static long failures() {
+        return cluster.censuses().stream().mapToLong(Census::failures).sum();
     }
 
     private static long objects() {

@@ -26,6 +26,7 @@ final class Binder {
     private final UnsavedRequests outbox;
     private final WorkQueue intake;
     private final RefusedRequests refusals;
+    private final IgnoredFailures ignored;
     private final LastingIdentities identities = new LastingIdentities();
 
     /** The handles of the current draft that the kernel does not have. */
@@ -40,7 +41,9 @@ final class Binder {
             Leases leases,
             UnsavedRequests outbox,
             WorkQueue intake,
-            RefusedRequests refusals) {
+            RefusedRequests refusals,
+            IgnoredFailures ignored) {
+        this.ignored = ignored;
         this.refusals = refusals;
         this.holdings = holdings;
         this.exports = exports;
@@ -309,6 +312,7 @@ final class Binder {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
                 holdings.noteRefused(call.result(), failure);
+                ignored.watch(call.result().claim);
                 call.result().settle(failure);
             } else if (step instanceof Draft.AwaitRoom room) {
                 holdings.unbind(room.promise());

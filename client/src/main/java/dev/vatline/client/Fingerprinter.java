@@ -18,6 +18,12 @@ final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
 
+    /**
+     * Adds nothing to a sum. The keys that were saved before there were groups counted the decisions of stages, and the
+     * kernel compares no request that has a group with those.
+     */
+    private static final Fingerprint.Group OMITS_DECISIONS = new Fingerprint.Group(0, new Fingerprint(0, 0, List.of()));
+
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities identities;
     private final List<Fingerprint.Mention> mentions = new ArrayList<>();
@@ -38,6 +44,9 @@ final class Fingerprinter {
             if (!(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage)) {
                 print.add(index++, step);
             }
+        }
+        if (index < draft.steps.size()) {
+            print.groups.add(OMITS_DECISIONS);
         }
         print.add(mix(-1, 0), result);
         return new Fingerprint(print.sum, print.own, print.mentions, print.groups);

@@ -203,6 +203,11 @@ final class Holdings {
         return false;
     }
 
+    /** Whether a release or an ignored refusal waits to be sent. */
+    boolean hasAnythingToSay() {
+        return !debts.isEmpty() || !ignoredRefusals.isEmpty();
+    }
+
     int debtCount() {
         return debts.size();
     }

@@ -72,10 +72,10 @@ final class Incarnation implements Line.Owner {
         WorkQueue intake = new WorkQueue(options.unsavedBytes(), () -> onLoop(this::pump));
         scope = new ClientScope(intake, environment.threads(), environment.random(), refusals);
         deliveries = new Deliveries(scope, environment.threads().objects());
-        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals);
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
-        inbox = new Inbox(
-                scope.holdings, scope.exports, deliveries, previews, new IgnoredFailures(environment, ticker::wake));
+        var ignored = new IgnoredFailures(environment, ticker::wake);
+        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
+        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
         line = new Line(environment, options, route, this);
     }
@@ -259,7 +259,7 @@ final class Incarnation implements Line.Owner {
 
     private void tick() {
         scope.holdings.collect();
-        boolean mayDoze = attached && line.isSure() && scope.holdings.debtCount() == 0 && !receipts.isOwed(true);
+        boolean mayDoze = attached && line.isSure() && !scope.holdings.hasAnythingToSay() && !receipts.isOwed(true);
         if (ticker.again(mayDoze)) {
             line.ping();
         }

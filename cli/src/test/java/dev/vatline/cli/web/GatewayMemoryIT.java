@@ -23,6 +23,16 @@ class GatewayMemoryIT {
     }
 
     @Test
+    void aKeyedPostPastTheLimitOfASmallHeapIsRefusedForGood() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(256))) {
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                Player.createRing(client, 1);
+            }
+            Scripts.run(cluster, "gateway/too-large.test.js");
+        }
+    }
+
+    @Test
     void sessionsStayWithinTheirBudgets() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {

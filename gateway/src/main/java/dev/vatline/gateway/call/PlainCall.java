@@ -139,9 +139,25 @@ public final class PlainCall {
         if (failure == null) {
             FrontDesk.Keyed results = keyed.get();
             answer(new Chain(results.first().orElse(null), results.last()));
+        } else if (key != null && failure.type().equals("TooLarge")) {
+            Promise<Boolean> isUsed = call.hold(relay.frontDesk().mayHaveUsed(key));
+            call.whenSettled(isUsed, () -> call.reply().complete(showTooLarge(failure, isUsed)));
         } else {
             call.reply().complete(showKeyFailure(failure));
         }
+    }
+
+    /**
+     * Sending it again would not help. But what is too large may be an earlier attempt's result, or that attempt may have
+     * met a node with a higher limit.
+     */
+    private static HttpReply showTooLarge(Failure failure, Promise<Boolean> isUsed) {
+        if (isUsed.failure().isPresent()) {
+            return showKeyFailure(failure);
+        }
+        return isUsed.get()
+                ? show(410, Chain.with(Certainty.UNKNOWN, failure))
+                : show(Chain.with(Certainty.NOT_RUN, failure));
     }
 
     /** What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run. */
@@ -180,10 +196,18 @@ public final class PlainCall {
                 call.whenSettled(call.hold(kept), () -> give(reply));
             }
         } catch (Failure failure) {
+            noteFailureShown();
+            call.reply().complete(show(failure));
+        }
+    }
+
+    private void noteFailureShown() {
+        try {
             if (key != null) {
                 relay.frontDesk().failureShown(key);
             }
-            call.reply().complete(show(failure));
+        } catch (Failure _) {
+            // The session has ended, which may itself be the failure. If the call's own stays unshown, it is listed.
         }
     }
 

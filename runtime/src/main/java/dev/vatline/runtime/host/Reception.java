@@ -153,6 +153,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Boolean> mayHaveUsed(String key) {
+        return hosts().shardOf(key).mayHaveHad(new KeyedCalls.Key(holder(), key));
+    }
+
+    @Override
     public void failureShown(String key) {
         hosts().shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
     }

@@ -127,6 +127,12 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Boolean> mayHaveHad(KeyedCalls.Key key) {
+        requireHost();
+        return Promise.of(keyedCalls.containsKey(key) || lostKeys().refusalOfKey(key.key()) != null);
+    }
+
+    @Override
     public void keyAnswered(KeyedCalls.Key key) {
         KeyedCalls.First first = keyedCalls.get(key);
         if (first != null && !first.result().succeeded() && !failuresShown.containsKey(key)) {

@@ -45,6 +45,26 @@ class SavedReplicasTest {
         finishWork(data);
     }
 
+    /** Format 2 counted a completed stage's decision, so it has a sum that no retry has now. Any other sum stands for that. */
+    @Test
+    void anOlderKeyDoesNotRefuseARequestWithACompletedStage(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-replicated", data);
+        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(20)));
+                Client client = openPayments(cluster)) {
+            Till idle = client.lookup("idle", Till.class);
+            assertThatThrownBy(() -> client.await(client.once("paid", () -> idle.add(5))))
+                    .hasMessageContaining("KeyReused");
+
+            var retry = client.once("paid", () -> {
+                var _ = client.promise(CompletableFuture.completedFuture("approved"));
+                return idle.add(5);
+            });
+
+            assertThat(client.await(retry)).isEqualTo(5);
+            assertThat(client.await(idle.add(0))).isEqualTo(7);
+        }
+    }
+
     /** If this passes and the other does not, a format has changed. */
     @Test
     void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {

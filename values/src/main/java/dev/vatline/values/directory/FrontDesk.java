@@ -58,6 +58,9 @@ public interface FrontDesk extends Remote {
     /** Says that a caller has been given the failure of {@link #callOnce}. Otherwise that is listed when its key expires. */
     void failureShown(String key);
 
+    /** Whether the caller's holder has a key of {@link #callOnce}, or may have had it in a kernel that is lost. */
+    Promise<Boolean> mayHaveUsed(String key);
+
     /**
      * Keeps references for the caller's holder, under the names that they are shown by, for as long as a key lasts. It is
      * for callers who have no session to hold them.
