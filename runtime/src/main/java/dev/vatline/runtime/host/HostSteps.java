@@ -24,6 +24,9 @@ interface HostSteps {
 
     void keyAnswered(KeyedCalls.Key key);
 
+    /** Waiting for this counts as a look at the lookup of a retry, which has no other use. */
+    void lookedUpAgain();
+
     void forgetKey(KeyedCalls.Key key);
 
     Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result);

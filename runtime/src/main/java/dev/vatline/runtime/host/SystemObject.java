@@ -113,9 +113,14 @@ public final class SystemObject extends Reception {
         Keyed keyed = new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
         if (isNew) {
             after(keyed.last()).keyAnswered(key);
+        } else {
+            after(target).lookedUpAgain();
         }
         return Promise.of(keyed);
     }
+
+    @Override
+    public void lookedUpAgain() {}
 
     @Override
     public Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat) {

@@ -106,6 +106,19 @@ class KeyLifetimeTest {
     }
 
     @Test
+    void theRetryOfAPostToAMissingVatListsNothing() {
+        Scope scope = References.handleOf(desk).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message("notes", List.of(), scope), scope));
+        for (int attempt = 0; attempt < 24; attempt++) {
+            var keyed = client.await(client.frontDesk().callOnce("payment-" + attempt / 2, "same", "nobody", chain));
+            ClientTestBase.assertFails(() -> client.await(keyed.last()), Failure.Certainty.NOT_RUN, "NoSuchVat");
+        }
+        world.settle();
+
+        assertThat(world.census().failures()).isZero();
+    }
+
+    @Test
     void aNarrowerTokenIsNotToldThatItsHoldersEarlierAttemptDidNotRun() {
         Grant narrow = new Grant(Founding.ADMIN, false, List.of("other"));
         world.await(world.operator("east")
