@@ -24,7 +24,8 @@ class GatewayMemoryIT {
 
     @Test
     void aKeyedPostPastTheLimitOfASmallHeapIsRefusedForGood() throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(256))) {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(256))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
                 Player.createRing(client, 1);
             }

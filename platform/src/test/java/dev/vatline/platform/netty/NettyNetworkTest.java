@@ -118,15 +118,18 @@ class NettyNetworkTest extends TwoNodes {
                     ((Accepted) connection).moveTo(kernel, inboxes.get(numberOf(packet)));
                 }
             });
-            for (int round = 0; round < 50; round++) {
-                inboxes.put(round, new Inbox());
+            // A closed connection has a few seconds to be made. So they take turns, and the first warms up the JVM.
+            for (int round = 0; round <= 50; round++) {
+                var inbox = new Inbox();
+                inboxes.put(round, inbox);
                 Connection connection = dial(ann);
                 connection.send(numbered(round, 4));
                 connection.send(numbered(-1, 4));
-                connection.close();
-            }
-            for (Inbox inbox : inboxes.values()) {
+                if (round > 0) {
+                    connection.close();
+                }
                 assertThat(numberOf(inbox.next())).isEqualTo(-1);
+                connection.close();
                 assertThat(inbox.reason()).isNotEmpty();
             }
         }
