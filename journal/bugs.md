@@ -38,6 +38,9 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A kernel stopped on reading a large answer that it had deleted](bug-deleted-answer-was-read.md)
 - [A kernel that an override had resumed stopped again](bug-an-override-was-forgotten.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](bug-heir-was-dead.md)
+- [A kernel's only replica was moved onto a node whose volume was not mounted](bug-kernel-moved-onto-a-wrong-folder.md)
+- [A keyed POST got 500 when its session ended](bug-keyed-post-got-500.md)
+- [A keyed POST that was too large was told to try again for ever](bug-too-large-post-was-retried.md)
 - [A keyed POST's failure was listed nowhere if its caller had gone](bug-keyed-failure-unlisted.md)
 - [A keyed call that waited through `abandon` could run twice](bug-lost-key-outlived-by-its-call.md)
 - [A large program could be deployed and never upgraded](bug-large-program-never-upgrades.md)
@@ -51,6 +54,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
 - [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
 - [A neighbour keeps the effects of a batch that an abandoned kernel had taken back](bug-taken-back-batch-of-an-abandoned-kernel.md)
+- [A network test failed on a busy machine](bug-network-test-raced-its-handshakes.md)
 - [A new cluster asked for an override when its only joined founder was damaged](bug-damaged-founder-looked-old.md)
 - [A new kernel, or a replica's move, waited for a dead node for ever](bug-changes-waited-for-a-dead-node.md)
 - [A pause of a few seconds and then one lost machine stopped a kernel](bug-pause-cost-a-vote.md)
@@ -91,12 +95,15 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [After a rollback a feed dropped components, and parked its object](bug-feed-after-rollback.md)
 - [After a second `abandon`, frames went round two kernels for ever](bug-frames-circled-after-a-second-loss.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](bug-backlog-of-a-vat-that-left.md)
+- [After an upgrade, `once` refused the retry of a request with a completed stage](bug-older-key-refused-a-stage.md)
 - [An XML reader's features let a document read the node's files](bug-xml-features-read-files.md)
 - [An added field's value depended on when an object next had a turn](bug-first-values.md)
+- [An added kernel needs an override if it loses a disk before its third founder has joined](bug-absent-founder-looked-wiped.md)
 - [An assignment to a table's field was undone, and some values came back different](bug-saves-that-did-not-last.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](bug-effect-outlived-its-cause.md)
 - [An export hid a record's form](bug-export-hides-forms.md)
 - [An idempotency key expired while its call still waited](bug-key-expires-while-its-call-waits.md)
+- [An idle Java client did not list a refused call whose result it had ignored](bug-idle-client-hid-a-refusal.md)
 - [An object that slept through a version got zero or null](bug-sleeping-objects.md)
 - [An object took no call again, though nothing was parked](bug-stalled-call-never-woken.md)
 - [An object's broken reference to itself mended without `renew`](bug-a-broken-reference-to-itself-mended.md)
@@ -145,8 +152,10 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The last commits were lost with a damaged replica, though its log had them](bug-damaged-replica-kept-the-last-commits.md)
 - [The oracle excused calls that no cut or loss had touched](bug-oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](bug-oracle-missed-what-a-step-carries.md)
+- [The random runs reported a lost result that was not lost](bug-random-runs-trusted-a-deposed-leader.md)
 - [The result of a step that had run could say `NOT_RUN`](bug-a-step-that-ran-said-not-run.md)
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](bug-keyed-retry-said-not-run.md)
+- [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](bug-retried-post-listed-a-missing-vat.md)
 - [The stricter checks refused sound upgrades and conversions](bug-checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](bug-unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](bug-upgrade-check-missed-code.md)

@@ -331,3 +331,9 @@ The programs and scripts that first showed the [bugs](bugs.md) were run again af
 | A clock after sleep | It waits 45 s for an answer, not 20 | A lone node now takes no turn for 30 s after its clock jumps. That is a cost of the fix. The checks of keys and timers are the same |
 | Shared statics | It keeps the result of its cache's `put` in a variable | The plain form is now refused at deployment |
 | A lost `open` in an evacuation | It restarts one kernel first | A move's published hint let the call go round the frozen route, so nothing was lost |
+
+## Connections that close before they are made
+
+`NettyNetworkTest.aConnectionThatClosesWhileItMoves*` made 50 cold handshakes at once, each within the 3 s that a closed connection gets, and failed on a busy machine. That asserted a time on a real clock.
+Its 50 connections now take turns after a warm-up, with the same assertions. A model that did not write the change read it: each still closes before it is made and moved, and only their overlap is gone.
+`whatWasSentBeforeTheConnectionWasMade*` had the same bound, and gained the same warm-up and nothing else.

@@ -6,7 +6,8 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Founding | Machines that all lose their spares as well as their data, or cannot write the spares, found an empty cluster. Nothing tells them from new ones. |
+| Wrong folders | One goes unnoticed on a node that holds no kernel, or during a move. Two replicas of a kernel could move onto two such nodes. Links are not checked for lost frames after two old disks beside a third replica that lags and never restarted. |
+| Keys | While a `once` key of an earlier release lasts, another request with a completed stage, or a set of alike items, gets its result and not `KeyReused`. A retry is refused if its stage had completed only the first time. |
 | `abandon` | A lost named session's keyed call can run again if its returned promise is still undecided a key's lifetime later. So can one that a shard made before its kernel was retired into the lost one. |
 | Moves | One rule rests on argument alone: copying again after another vat's cut in the same batch. |
 | Class path | A record that replaces another in the same form is read unconverted, and a changed initializer reaches sleeping objects. |
@@ -26,6 +27,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. A turn that sends or newly saves about a million references touches all their rows at once. Each token's POST session can hold 8 MiB and one answer beyond the web port's budget. |
+| Keyed POSTs | A result whose promises have since settled to over 32 MiB cannot be collected again. |
 | Loops | After `abandon`, a loop that keeps its newest result fails with `PathTooLong` past 4,096 rounds. Between two kernels, its cost grows with the square of its rounds. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Twins | If a node's clock steps back across its restart, a late packet of its dead process can make it exit once, at a peer that has not yet heard the live one. |

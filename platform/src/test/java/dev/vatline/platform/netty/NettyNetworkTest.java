@@ -46,6 +46,9 @@ class NettyNetworkTest extends TwoNodes {
     @Test
     void whatWasSentBeforeTheConnectionWasMadeLeavesBeforeItsClose() throws Exception {
         listen(collecting());
+        // A closed connection has a few seconds to be made, so an open one first warms up the JVM.
+        dial(ann).send(numbered(0, 4));
+        assertThat(numberOf(arrival().inbox().next())).isZero();
         Connection connection = dial(ann);
         connection.send(numbered(1, 4));
         connection.close();
