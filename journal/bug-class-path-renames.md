@@ -12,7 +12,7 @@ the field's own for an addition, which is what `--allow-removals` says for a dep
 A table's name was only in its rows' keys, so an empty table looked like a new one. Scanning at each miss would have slowed every such turn, and would have parked an object long after a removal, on the day that one
 of its queues ran empty. So a class-path object now lists its tables beside its fields, and is scanned only when its class has one that it does not list.
 
-**Cost.** Those names in each class-path object that has tables, which its next turn saves. A program that removed one thing and added another must mark that. An object that an earlier release saved
-lists no tables, so if it has something unknown, each of its empty tables counts as new.
+**Cost.** That list in each class-path object, which its next turn saves. A program that removed one thing and added another must mark that. An object that an earlier release saved
+lists no tables, so if it has unknown rows, each of its empty tables counts as new.
 
 **Tests.** `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` and its neighbours.

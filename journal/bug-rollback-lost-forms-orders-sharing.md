@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 | A `SortedSet` was widened to a `List`. After a rollback a mere read sorted it and saved that. | The reader sorted whatever it found. | What was saved unsorted, and is out of order, parks the turn. Maps are treated alike. |
 | A new field shared a list with an old one. After a rollback they were two. | An unknown field was copied as bytes, outside the list of shared places. | It remembers its shared places. Each is written from the live object if the running version has that, and is listed again. |
 
-**Cost.** After a rollback or the removal of a component, a `put` or `remove` reads the old row in any table. A class-path program that changes an unsorted type to a sorted one needs a migration.
+**Cost.** After a rollback or the removal of a component, a `put` or `remove` reads the old row in any table. The order is demanded [only where a rollback is possible](bug-stricter-checks-hit-old-programs.md).
 
 **Test.** `RollbacksTest`.

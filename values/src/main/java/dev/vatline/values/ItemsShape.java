@@ -45,7 +45,9 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
             if (collection instanceof Set<?> set && set.size() < items.size()) {
                 throw ValueException.wrongType("a " + describe() + " has an item twice");
             }
-            if (in.isSaved() && !wasSorted(tag) && (collection instanceof SortedSet || collection instanceof EnumSet)) {
+            if (in.mayBeOfALaterVersion()
+                    && !wasSorted(tag)
+                    && (collection instanceof SortedSet || collection instanceof EnumSet)) {
                 requireSameOrder(items, (Collection<?>) collection, this);
             }
             return collection;

@@ -25,7 +25,7 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
     public Object read(ValueReader in) {
         int tag = in.cbor().tag();
         Map<@Nullable Object, @Nullable Object> map = empty(tag);
-        if (!in.isSaved() || ItemsShape.wasSorted(tag) || map instanceof LinkedHashMap) {
+        if (!in.mayBeOfALaterVersion() || ItemsShape.wasSorted(tag) || map instanceof LinkedHashMap) {
             return fill(map, in);
         }
         Map<@Nullable Object, @Nullable Object> saved = fill(new LinkedHashMap<>(), in);

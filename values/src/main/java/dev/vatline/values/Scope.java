@@ -54,6 +54,11 @@ public interface Scope {
         return false;
     }
 
+    /** Whether a version of the program that came after the running one may have saved what is read. */
+    default boolean mayBeRolledBack() {
+        return false;
+    }
+
     /** Comes before a result is written. */
     default void prepareResult(ValueWriter out) {}
 

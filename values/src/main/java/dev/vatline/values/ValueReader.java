@@ -47,6 +47,10 @@ public final class ValueReader {
         return isSaved;
     }
 
+    boolean mayBeOfALaterVersion() {
+        return isSaved && scope != null && scope.mayBeRolledBack();
+    }
+
     /** Sets what is done with unknown components from now on, and returns what was done before. */
     public UnknownComponents onUnknown(UnknownComponents policy) {
         UnknownComponents before = unknown;

@@ -64,19 +64,20 @@ final class Constructors {
     private final List<Map<String, Initializer>> ofEachConstructor = new ArrayList<>();
     private final Map<String, Initializer> initializers = new TreeMap<>();
     private final Set<String> constructed = new TreeSet<>();
+    private final Set<String> setInABody = new HashSet<>();
     private final Set<String> followed = new HashSet<>();
 
     Constructors(ClassModel model) {
         this.model = model;
         for (MethodModel method : model.methods()) {
             if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
-                method.code().ifPresent(this::read);
+                method.code().ifPresent(code -> read(code, new ConstructorBody(method, code)));
             }
         }
         ofEachConstructor.forEach(initializers::putAll);
         Map.copyOf(initializers).forEach((field, initializer) -> {
             if (!isInEveryConstructor(field, initializer)
-                    || (constructed.contains(field) && initializer.readsItsField())) {
+                    || (constructed.contains(field) && (initializer.readsItsField() || setInABody.contains(field)))) {
                 constructed.add(field);
                 initializers.remove(field);
             }
@@ -99,10 +100,11 @@ final class Constructors {
         return constructed;
     }
 
-    private void read(CodeModel code) {
+    private void read(CodeModel code, ConstructorBody body) {
         Map<String, Initializer> found = new HashMap<>();
         boolean callsSuper = false;
         for (List<CodeElement> statement : statements(code)) {
+            boolean isInBody = body.has(statement, callsSuper);
             callsSuper |= statement.stream()
                     .filter(Instruction.class::isInstance)
                     .reduce((_, last) -> last)
@@ -112,6 +114,8 @@ final class Constructors {
             if (initializer == null
                     || found.putIfAbsent(initializer.assignment().name().stringValue(), initializer) != null) {
                 statement.forEach(this::noteEffects);
+            } else if (isInBody) {
+                setInABody.add(initializer.assignment().name().stringValue());
             }
         }
         if (callsSuper) {

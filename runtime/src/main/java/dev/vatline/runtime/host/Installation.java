@@ -11,7 +11,7 @@ import java.util.Set;
  * @param staged the next version, which some other kernels may already run
  * @param reach see {@link Reach}
  * @param doubtful the names of record components that some version has and the running one may lack. It is absent if the
- *     running version knows all that any could have saved.
+ *     running version knows all that any could have saved, and empty if the first release made the last change.
  */
 public record Installation(
         String current, Optional<String> staged, List<String> reach, Optional<Set<String>> doubtful) {

@@ -58,6 +58,8 @@ record Registry(
     }
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
+    private static final int MOST_VERSIONS_LOADED = 12;
+    private static final int MOST_BYTES_LOADED = 4 << 20;
 
     Promise<ProgramInfo> release(String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach) {
         Optional<Schema> schema = check(name, jar, intent);
@@ -298,8 +300,25 @@ record Registry(
             return saved;
         }
         Schema newest = stored(at.digests().getLast());
-        Schema first = at.digests().size() == 1 ? newest : stored(at.digest(1));
-        return (saved.isExact() ? saved : saved.madeExact(newest)).withHistory(first, newest);
+        return (saved.isExact() ? saved : saved.madeExact(newest)).withHistory(earliest(at, newest), newest);
+    }
+
+    /** The schemas of as many of the first versions as one turn has time to load. */
+    private List<Schema> earliest(Registration at, Schema newest) {
+        List<Schema> versions = new ArrayList<>();
+        long loadedBytes = 0;
+        for (String digest : at.digests()) {
+            Schema schema = digest.equals(at.digests().getLast()) ? newest : stored(digest);
+            if (schema.parts().isEmpty()) {
+                break;
+            }
+            versions.add(schema);
+            loadedBytes += Objects.requireNonNull(jars.get(digest)).length;
+            if (versions.size() == MOST_VERSIONS_LOADED || loadedBytes > MOST_BYTES_LOADED) {
+                break;
+            }
+        }
+        return versions;
     }
 
     private Schema stored(String digest) {

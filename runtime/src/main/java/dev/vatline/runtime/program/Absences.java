@@ -18,7 +18,8 @@ final class Absences {
     private Absences() {}
 
     /** Why the new version could not be trusted with a part that both have, or null. */
-    static @Nullable String problem(String path, Part before, Part after, Schema saved, boolean allowRemovals) {
+    static @Nullable String problem(String path, Part before, Part after, Upgrade upgrade, boolean allowRemovals) {
+        Schema saved = upgrade.saved();
         boolean isLate = before.is(Mark.LATE) || before.is(Mark.REMOVED);
         if (after.is(Mark.TAKEN)) {
             return isLate && !after.type().endsWith("?")
@@ -29,7 +30,7 @@ final class Absences {
         } else if (before.role() == Role.COMPONENT
                 && hasDefault(before)
                 && after.type().endsWith("?")) {
-            return after.is(Mark.MIGRATED) || allowRemovals
+            return (after.is(Mark.MIGRATED) && !becomesOptional(path, upgrade)) || allowRemovals
                     ? null
                     : path + LATE
                             + "would be empty in the records that have not been saved since; if you mean it, allow removals";
@@ -50,6 +51,22 @@ final class Absences {
         return hasDefault(before) && after.is(Mark.STARTS_NULL) && !before.is(Mark.STARTS_NULL)
                 ? path + LATE + "would be null in old objects: give it an initializer"
                 : null;
+    }
+
+    /** Whether a component in an earlier form of a class is in its present form too, and is Optional there for the first time. */
+    private static boolean becomesOptional(String path, Upgrade upgrade) {
+        String type = Upgrade.topOf(path, upgrade.next());
+        String inside = path.substring(type.length()).replaceFirst("^#\\d+", "");
+        Part present = null;
+        for (int form = 1; upgrade.next().parts().containsKey(Schema.formPath(type, form)); form++) {
+            String same = Schema.formPath(type, form) + inside;
+            Part before = upgrade.saved().parts().get(same);
+            if (before != null && before.type().endsWith("?")) {
+                return false;
+            }
+            present = upgrade.next().parts().get(same);
+        }
+        return present != null && !present.is(Mark.MIGRATED) && present.type().endsWith("?");
     }
 
     /** Why a field that both versions have cannot start as something else, or null. */

@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.values.SavedNames;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
@@ -42,6 +43,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,6 +54,9 @@ final class CodeReach {
 
     /** In place of a method's name, for an instance field's initializer. The descriptor is then the field's name. */
     private static final String INITIALIZER = "<field>";
+
+    private static final Pattern SIMPLE_ACCESSOR =
+            Pattern.compile("\\(\\)([ZBCSIJFD]|Ljava/(lang/String|(math|time)/\\w+);)");
 
     private static final String DURABLE = SourceLines.nameOf(Durable.class);
 
@@ -94,12 +99,36 @@ final class CodeReach {
         if (code.isEmpty()) {
             return Optional.empty();
         }
+        ClassLoader loader = field.getDeclaringClass().getClassLoader();
         String read = code.stream()
                 .flatMap(each -> each instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD
-                        ? Stream.of(" " + access.name().stringValue())
+                        ? Stream.of(" " + savedName(access, loader))
                         : Stream.empty())
                 .collect(Collectors.joining());
-        return Literals.of(code).or(() -> Optional.of(fingerprint(List.of(initializer)) + read));
+        return Literals.of(
+                        code,
+                        access -> ownField(access, loader)
+                                .filter(Field::isEnumConstant)
+                                .map(_ -> savedName(access, loader)))
+                .or(() -> Optional.of(fingerprint(List.of(initializer)) + read));
+    }
+
+    private String savedName(FieldInstruction access, ClassLoader loader) {
+        String name = access.name().stringValue();
+        return ownField(access, loader).map(field -> SavedNames.of(field, name)).orElse(name);
+    }
+
+    /** The field that an instruction names, if one of the program's classes declares it. */
+    private Optional<Field> ownField(FieldInstruction access, ClassLoader loader) {
+        for (String owner : lineage(access.owner().asInternalName())) {
+            try {
+                return Optional.of(Class.forName(owner.replace('/', '.'), false, loader)
+                        .getDeclaredField(access.name().stringValue()));
+            } catch (ReflectiveOperationException | LinkageError _) {
+                // An ancestor may declare it.
+            }
+        }
+        return Optional.empty();
     }
 
     /** The fields that a durable class's constructors read, and through which they could change what is inside. */
@@ -110,15 +139,28 @@ final class CodeReach {
                 .toList();
         Set<String> fields = new HashSet<>();
         for (Method method : reach(constructors, lineage, next -> !next.isConstant())) {
-            for (Instruction instruction : instructions(method)) {
-                if (instruction instanceof FieldInstruction access
+            List<Instruction> code = instructions(method);
+            for (int i = 0; i < code.size(); i++) {
+                if (code.get(i) instanceof FieldInstruction access
                         && access.opcode() == Opcode.GETFIELD
-                        && lineage.contains(access.owner().asInternalName())) {
+                        && lineage.contains(access.owner().asInternalName())
+                        && !getsASimpleComponent(code.get(i + 1))) {
                     fields.add(access.name().stringValue());
                 }
             }
         }
         return fields;
+    }
+
+    /** Whether it calls a record's accessor, for something that cannot be changed. */
+    private boolean getsASimpleComponent(Instruction instruction) {
+        return instruction instanceof InvokeInstruction call
+                && call.opcode() == Opcode.INVOKEVIRTUAL
+                && SIMPLE_ACCESSOR.matcher(call.type().stringValue()).matches()
+                && Stream.ofNullable(classes.get(call.owner().asInternalName()))
+                        .flatMap(model -> model.fields().stream())
+                        .anyMatch(field ->
+                                field.fieldName().equalsString(call.name().stringValue()));
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,12 @@ final class Literals {
 
     private Literals() {}
 
-    /** Empty unless the code only wraps constants. */
-    static Optional<String> of(List<Instruction> code) {
+    /**
+     * Empty unless the code only wraps constants.
+     *
+     * @param enumConstant a field's saved name, if it is a constant of one of the program's enums
+     */
+    static Optional<String> of(List<Instruction> code, Function<FieldInstruction, Optional<String>> enumConstant) {
         List<String> constants = new ArrayList<>();
         for (Instruction instruction : code) {
             if (instruction instanceof ConstantInstruction constant) {
@@ -36,6 +41,9 @@ final class Literals {
                     && access.owner().asInternalName().startsWith("java/math/Big")
                     && NUMBERS.containsKey(access.name().stringValue())) {
                 constants.add(NUMBERS.get(access.name().stringValue()));
+            } else if (instruction instanceof FieldInstruction access
+                    && enumConstant.apply(access).isPresent()) {
+                constants.add("=" + enumConstant.apply(access).orElseThrow());
             } else if (!onlyWraps(instruction)) {
                 return Optional.empty();
             }

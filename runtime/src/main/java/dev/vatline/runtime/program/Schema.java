@@ -102,17 +102,31 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         return new Schema(all, true, hasHistory);
     }
 
-    /** This, with what {@link #hasHistory} stands for. Any part that the first version lacks is taken to be late. */
-    public Schema withHistory(Schema first, Schema newest) {
+    /**
+     * This, with what {@link #hasHistory} stands for. A part is taken to be late unless it is known to have come with its parent.
+     *
+     * @param earliest of the first few versions, in order, with none left out between them
+     */
+    public Schema withHistory(List<Schema> earliest, Schema newest) {
         NavigableMap<String, Part> all = new TreeMap<>(parts);
         newest.parts.forEach((path, part) -> {
             if (!part.is(Mark.MIGRATED)) {
                 all.put(path, part);
             }
         });
-        all.replaceAll(
-                (path, part) -> part.canBeLate() && !first.parts.containsKey(path) ? part.marked(Mark.LATE) : part);
+        all.replaceAll((path, part) ->
+                part.canBeLate() && !cameWithItsParent(path, part, earliest) ? part.marked(Mark.LATE) : part);
         return new Schema(all, isExact, true);
+    }
+
+    /** What is in a later form may have been late in an earlier one, so it must have come with the first. */
+    private static boolean cameWithItsParent(String path, Part part, List<Schema> earliest) {
+        String parent = path.contains("#") ? path.substring(0, path.indexOf('#')) : part.parent();
+        return earliest.stream()
+                .filter(version -> version.parts.containsKey(parent))
+                .findFirst()
+                .filter(version -> version.parts.containsKey(path))
+                .isPresent();
     }
 
     /** Whether a saved record may have a component that the newest version does not declare. */
@@ -124,7 +138,7 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
                                 || part.role() == Role.FORM));
     }
 
-    /** The first release called a record's components fields, so these include objects' fields. */
+    /** The first release called a record's components fields, so these include objects' fields. There is always one. */
     public Set<String> componentNames() {
         Set<String> names = new TreeSet<>();
         parts.forEach((path, part) -> {
@@ -132,7 +146,8 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
                 names.add(path.substring(part.parent().length() + 1));
             }
         });
-        return names;
+        // An installation with no names is the first release's.
+        return names.isEmpty() ? Set.of("") : names;
     }
 
     /** The types of the simple parts of a table's key, in order, or none if it does not know the table. */

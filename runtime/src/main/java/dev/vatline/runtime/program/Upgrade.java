@@ -73,7 +73,7 @@ public record Upgrade(Schema saved, Schema next) {
             } else if (after != null && !canRead(before, after)) {
                 problems.add(new Problem(path, change(path, before, after)));
             } else if (after != null) {
-                add(path, Absences.problem(path, before, after, saved, allowRemovals), problems);
+                add(path, Absences.problem(path, before, after, this, allowRemovals), problems);
             } else if (isKept(before.parent())) {
                 add(before.parent(), removal(path, before, allowRemovals), problems);
             }
@@ -127,7 +127,7 @@ public record Upgrade(Schema saved, Schema next) {
         return before != null
                 && after != null
                 && canRead(before, after)
-                && Absences.problem(field, before, after, saved, false) == null;
+                && Absences.problem(field, before, after, this, false) == null;
     }
 
     /** Whether something may have been saved that has the part's parent and lacks the part. */
@@ -230,7 +230,7 @@ public record Upgrade(Schema saved, Schema next) {
     }
 
     /** The class or the method that a part is in. */
-    private static String topOf(String path, Schema schema) {
+    static String topOf(String path, Schema schema) {
         Part part = schema.parts().get(path);
         return part == null || part.role() == Role.CLASS || IN_MESSAGES.contains(part.role())
                 ? path

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.SavedAs;
+import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import java.lang.reflect.Field;
@@ -22,26 +23,34 @@ final class Renames {
         }
         List<Field> added = new ArrayList<>();
         missing.forEach(slot -> added.add(slot.field()));
+        List<Field> empty = new ArrayList<>();
+        List<String> unknownFields =
+                object.unknownFields().stream().map(Unknown::name).toList();
         for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
-            // Earlier releases listed no tables, so there only its rows show that the object has had one.
             if (!object.savedTables().contains(table.name()) && !RowTable.hasSavedRows(table, scope)) {
-                added.add(table.field());
+                // Earlier releases listed no tables, so there one that is empty need not be new.
+                boolean isNew = object.isSavedWithAList() || unknownFields.contains(table.name());
+                (isNew ? added : empty).add(table.field());
             }
         }
         added.removeIf(Renames::isDeclaredNew);
-        if (added.isEmpty()) {
-            return;
+        empty.removeIf(Renames::isDeclaredNew);
+        if (!added.isEmpty() && !unknownFields.isEmpty()) {
+            throw mayBeRenamed(object, added.getFirst(), unknownFields.getFirst());
         }
-        Optional<String> unknown = object.unknownFields().isEmpty()
-                ? RowTable.unknownTable(object.type(), scope)
-                : Optional.of(object.unknownFields().getFirst().name());
-        if (unknown.isPresent()) {
-            String name = added.getFirst().getName();
-            throw ValueException.wrongType("the object was saved without it, and with the unknown "
-                            + Values.quote(unknown.get())
-                            + ": mark it @SavedAs with its old name if it was renamed, and with its own if it is new")
-                    .in(SavedState.place(object.type(), name));
+        added.addAll(empty);
+        Optional<String> unknownTable =
+                added.isEmpty() ? Optional.empty() : RowTable.unknownTable(object.type(), scope);
+        if (unknownTable.isPresent()) {
+            throw mayBeRenamed(object, added.getFirst(), unknownTable.get());
         }
+    }
+
+    private static ValueException mayBeRenamed(LiveObject object, Field added, String unknown) {
+        return ValueException.wrongType("the object was saved without it, and with the unknown "
+                        + Values.quote(unknown)
+                        + ": mark it @SavedAs with its old name if it was renamed, and with its own if it is new")
+                .in(SavedState.place(object.type(), added.getName()));
     }
 
     private static boolean isDeclaredNew(Field field) {

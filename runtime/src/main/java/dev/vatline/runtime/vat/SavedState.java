@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's saved form: a list of the format's version, its class, the interface that it was exported under (null
  * for its class's only one) and its fields by name (null for a vat's first object, until its constructor has run).
- * If its fields share anything that can change, a fifth item says where. If a class-path object has had tables, the third item
- * is a list of that interface and their names.
+ * If its fields share anything that can change, a fifth item says where. A class-path object's third item
+ * is a list of that interface and the names of the tables that it has had.
  */
 public final class SavedState {
     private static final int VERSION = 1;
@@ -31,7 +31,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(new Label(className), interfaceName, List.of(), out);
+            writeHeader(new Label(className), interfaceName, null, out);
             out.value(null);
             out.endList();
         });
@@ -52,7 +52,7 @@ public final class SavedState {
         }
         Value state = ValueWriter.write(scope, out -> {
             List<String> tables =
-                    code.areUpgradesChecked() || Names.isHost(object.name()) ? List.of() : object.tablesToList();
+                    code.areUpgradesChecked() || Names.isHost(object.name()) ? null : object.tablesToList();
             writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), tables, out);
             out.restore(scope.kept());
             out.keepSharing();
@@ -165,11 +165,11 @@ public final class SavedState {
     }
 
     private static void writeHeader(
-            Label className, @Nullable String interfaceName, List<String> tables, ValueWriter out) {
+            Label className, @Nullable String interfaceName, @Nullable List<String> tables, ValueWriter out) {
         out.startList(USUAL_ITEMS);
         out.value(VERSION);
         out.label(className);
-        if (tables.isEmpty()) {
+        if (tables == null) {
             out.value(interfaceName);
         } else {
             out.startList(1 + tables.size());

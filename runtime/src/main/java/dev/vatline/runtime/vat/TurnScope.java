@@ -190,6 +190,11 @@ public final class TurnScope implements Scope {
     }
 
     @Override
+    public boolean mayBeRolledBack() {
+        return doubtful.isPresent() && !doubtful.get().isEmpty();
+    }
+
+    @Override
     public boolean checksResults() {
         return !Names.isHost(delivery.object());
     }

@@ -7,6 +7,7 @@ import dev.vatline.runtime.Jars;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -48,6 +49,9 @@ class FirstValuesTest {
             Map<Long, Long> n;       | Map<Long, Long> n = new HashMap<>();
             String n;                | String n = null;
             long n = 2L * early;     | @SavedAs("n") long m = 2L * early;
+            long a; long n = a;      | @SavedAs("a") long b; long n = b;
+            enum T { A } T n = T.A;  | enum T { Z, A } T n = T.A;
+            enum T { A } T n = T.A;  | enum T { @SavedAs("A") B } T n = T.B;
             """)
     void itCanSpellTheSameValueInAnotherWay(String second, String third) {
         assertThat(upgrade(second)).isEmpty();
@@ -84,6 +88,39 @@ class FirstValuesTest {
     void anInitializerRunsThoughAConstructorCouldGoOnToChangeItsField(String members, boolean migrates, String first) {
         assertThat(upgrade(members + (migrates ? MIGRATION : ""), "n")).isEmpty();
         assertThat(app.run("")).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "long n; A(int given) { early = given; n = 500; n += given; }",
+                "long n;\nA(int given) {\nn = 500;\nn += given;\n}",
+                "String text; long n; A(String given) { text = given; n = text.length(); n++; }"
+            })
+    void whatOnlyAConstructorsBodySetsIsZeroForAMigration(String members) {
+        assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "long n = 100;\nA(int given) {\nn += given;\n}",
+                "A(int given) {\nn += given;\n}\nlong n = 100;",
+                "long n = 100;\n{\nif (early > 0) n++;\n}",
+                "{ int local = 1; early = local; }\nlong n = 100;\nA() {\nn++;\n}"
+            })
+    void anInitializerOnItsOwnLineIsNotTakenForThat(String members) {
+        assertThat(upgrade("\n" + members + MIGRATION, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("100");
+    }
+
+    @Test
+    void aNewRecordsNumberCanBeRead() {
+        String rules = "record Rules(long limit, List<String> days) {} Rules rules = new Rules(100, List.of());";
+        assertThat(upgrade(rules + " long n = rules.limit(); A() { early = (int) rules.limit(); }", "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("100");
     }
 
     @Test

@@ -61,6 +61,30 @@ class RollbacksTest {
     }
 
     @Test
+    void norIsARowsInAClassThatHasNoFields() {
+        Versions app = new Versions(source("Table<Long, SortedSet<Long>> t = table();", "", "t.get(1L)"));
+        assertThat(app.upgrade(
+                        source("Table<Long, List<Long>> t = table();", "case '' -> t.put(1L, List.of(2L, 1L));", "0")))
+                .isEmpty();
+        app.run("");
+        app.switchTo(1);
+        assertThat(app.run("")).startsWith("parked: WouldLoseData");
+    }
+
+    /** The first release did not say which collections were sorted, and let a map become an {@code EnumMap}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            List<Day> q = List.of(Day.SUN, Day.MON);                                      | EnumSet<Day> q;       | [MON, SUN]
+            Map<Day, Long> q = new LinkedHashMap<>(); { q.put(Day.SUN, 1L); q.put(Day.MON, 2L); } | EnumMap<Day, Long> q; | {MON=2, SUN=1}
+            """)
+    void withNoRollbackASortedTypeSortsWhatItReads(String first, String second, String sorted) {
+        Versions app = new Versions(source("enum Day { MON, SUN } " + first, "", "0"));
+        app.force(source("enum Day { MON, SUN } " + second, "", "q"));
+        app.leaveToTheFirstRelease();
+        assertThat(app.run("")).isEqualTo(sorted);
+    }
+
+    @Test
     void aRemovedFieldKeepsItsReferencesUntilAMigrationTakesIt() {
         Versions app = new Versions(source("I friend;", "case 'meet' -> friend = new A();", "0"));
         app.run("meet");

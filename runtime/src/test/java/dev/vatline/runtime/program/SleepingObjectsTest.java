@@ -64,6 +64,21 @@ class SleepingObjectsTest {
     }
 
     @Test
+    void thatHoldsInAClassThatGainsAMigrationToo() {
+        String field = "record R(long cents%s) {} R r;";
+        String optional =
+                field.formatted(", Optional<Long> fee") + " record None() {} @Migration(from = 1) void f(None old) {}";
+        Versions app = new Versions(source(field.formatted(""), "", "0"));
+        assertThat(app.upgrade(source(field.formatted(", long fee"), "", "0"))).isEmpty();
+        assertThat(app.upgrade(source(optional, "", "0")))
+                .singleElement()
+                .asString()
+                .contains("would be empty");
+        assertThat(app.upgrade(Jars.compile(source(optional, "", "0")), true)).isEmpty();
+        assertThat(app.upgrade(source(optional, "", "1"))).isEmpty();
+    }
+
+    @Test
     void norOneThatWouldBeNullIfItCameBesideAMigration() {
         String members = "record R(long cents%s) {} R r; long limit;";
         String taking =
@@ -229,10 +244,27 @@ class SleepingObjectsTest {
     void aSchemaThatAReleaseSavedLearnsWhichPartsCameLate() {
         Schema first = schema("long early;");
         Schema newest = schema("long early; long late;");
-        Schema saved = new Schema(newest.parts(), true, false).withHistory(first, newest);
+        Schema saved = new Schema(newest.parts(), true, false).withHistory(List.of(first, newest), newest);
         assertThat(new Upgrade(saved, schema("BigDecimal early; BigDecimal late;")).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.late");
+    }
+
+    @Test
+    void whatCameWithItsParentUnderAReleaseIsNotLate() {
+        String fee = "record Fee(%s cents%s) {} Fee fee;";
+        Schema first = schema("");
+        Schema second = schema(fee.formatted("long", ""));
+        Schema third = schema(fee.formatted("long", ", long tax"));
+        Schema saved = new Schema(third.parts(), true, false);
+        Schema wider = schema(fee.formatted("BigDecimal", ", BigDecimal tax"));
+
+        assertThat(new Upgrade(saved.withHistory(List.of(first, second), third), wider).problems(false))
+                .map(Upgrade.Problem::near)
+                .containsExactly("app.A.fee.tax");
+        assertThat(new Upgrade(saved.withHistory(List.of(first), third), wider).problems(false))
+                .map(Upgrade.Problem::near)
+                .containsExactly("app.A.fee.cents", "app.A.fee.tax");
     }
 
     static LongStream seeds() {

@@ -16,6 +16,7 @@ import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One object of the class {@code A}, run by whichever version of its program was chosen last. */
 final class Versions {
@@ -25,6 +26,7 @@ final class Versions {
     private Schema saved;
     private LoadedProgram current;
     private boolean isChecked = true;
+    private boolean isOfTheFirstRelease;
 
     Versions(String source) {
         this(Jars.compile(source));
@@ -74,6 +76,11 @@ final class Versions {
     /** From now on versions run as on the class path. */
     void stopChecking() {
         isChecked = false;
+    }
+
+    /** From now on turns run as those of a program that the first release changed last. */
+    void leaveToTheFirstRelease() {
+        isOfTheFirstRelease = true;
     }
 
     /** Another object of the class, made by the present version. */
@@ -126,7 +133,10 @@ final class Versions {
 
     private Turn runTurn(Delivery delivery) {
         Code code = isChecked ? current.codeOf("app") : name -> current.durableClass(name);
-        return new TurnRunner(new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), code)
+        return new TurnRunner(
+                        new TurnScope(delivery)
+                                .doubting(Optional.of(isOfTheFirstRelease ? Set.of() : saved.componentNames())),
+                        code)
                 .run(_ -> null);
     }
 }

@@ -154,7 +154,6 @@ class VersionsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             Table<Long, Long> a = table(); { a.put(1L, 5L); } | long b = 1;                                    | b         | parked
-            long a = 5;                                       | Table<Long, Long> b = table();                 | b.get(1L) | parked
             Map<Long, Long> b = Map.of(1L, 5L);               | Table<Long, Long> b = table();                 | b.get(1L) | parked
             long a = 5;                                       | @SavedAs("typo") long b = 1;                   | b         | parked
             long a = 5; | long b; record Old() {} @Migration(from = 1) void f(Old old) {}                      | b         | parked
@@ -179,6 +178,21 @@ class VersionsTest {
             app.force(source(second, "", shown));
             assertThat(List.of(app.run(""), app.run(""))).allMatch(result -> result.startsWith(expected));
         }
+    }
+
+    @Test
+    void aTableMayHaveTakenAFieldsPlaceOnlyIfItIsKnownToBeNew() {
+        String table = "Table<Long, Long> b = table();";
+        Versions listed = new Versions(source("long a = 5;", "", "0"));
+        listed.stopChecking();
+        listed.run("");
+        listed.force(source(table, "", "b.get(1L)"));
+        assertThat(listed.run("")).startsWith("parked");
+
+        Versions released = new Versions(source("long a = 5; " + table, "", "0"));
+        released.stopChecking();
+        released.force(source(table, "", "b.get(1L)"));
+        assertThat(List.of(released.run(""), released.run(""))).containsOnly("null");
     }
 
     @Test
