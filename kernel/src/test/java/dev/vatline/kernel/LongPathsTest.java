@@ -13,6 +13,7 @@ import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,33 @@ class LongPathsTest {
             play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(next)));
         });
         assertEndsAtAnn(client.call(ann, value("go " + ROUNDS / 2, bob)));
+    }
+
+    /** Each kernel can take only its own promises out of a path. */
+    @Test
+    void andOneThatGoesRoundManyKernels() {
+        int kernels = 12;
+        Script wide = new Script(Settings.DEFAULT, kernels);
+        long[] ring =
+                IntStream.range(0, kernels).mapToLong(it -> wide.vat("vat" + it, it)).toArray();
+        wide.on("link", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        wide.on("again", play -> {
+            if (play.number() > 0) {
+                long next = play.delivery.state().references()[0];
+                play.tell(next, "again " + (play.number() - 1), forward(play).resolver());
+            } else {
+                play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(play.self())));
+            }
+        });
+        IntStream.range(0, kernels).forEach(it -> wide.client.ask(ring[it], "link", ring[(it + 1) % kernels]));
+        Act.MakePromise first = wide.client.makePromise();
+        wide.client.tell(first.promise(), "through");
+        wide.client.tell(ring[0], "again " + 600 * kernels, first.resolver());
+        wide.rig.clock.runFor(50L * 600 * kernels);
+
+        assertThat(wide.client.await(first.promise())).isEqualTo(new Outcome.Reference(ring[0]));
+        wide.settle();
+        assertThat(wide.seen).containsExactly("through");
     }
 
     /** Promises that programs do hold would each send a watch along the path, which takes minutes. */

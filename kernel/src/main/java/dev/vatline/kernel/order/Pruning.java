@@ -28,8 +28,11 @@ final class Pruning {
     /** The start of a list is left alone, so ordinary ones cost nothing. */
     private static final int KEPT_NAMES = 64;
 
-    /** A frame's long list is looked through at few of the places that it passes, so that each costs about this many names. */
-    private static final int NAMES_PER_PLACE = 8;
+    /**
+     * A frame's long list is pruned at few of the places that it passes, so that each costs about this many look-ups. That is
+     * also how many promises each can take out, however many kernels share the path.
+     */
+    private static final int LOOKS_PER_PLACE = 4;
 
     private static final int LEAST_ASKED = 16;
     private static final int REMEMBERED = 16_384;
@@ -70,7 +73,7 @@ final class Pruning {
      * the lowest of a cycle is among them when the frame comes round to it again.
      */
     long[] pruneOnTheWay(long passed, long[] via, Places places) {
-        if (via.length <= 2 * KEPT_NAMES || Math.floorMod(hashOf(passed) >> 16, via.length / NAMES_PER_PLACE) != 0) {
+        if (via.length <= 2 * KEPT_NAMES || !isDueAt(passed, via)) {
             return via;
         }
         long[] kept = new long[via.length + 1];
@@ -114,6 +117,15 @@ final class Pruning {
         if (entry != null) {
             entry.via = withoutRetired(entry.via);
         }
+    }
+
+    private boolean isDueAt(long passed, long[] via) {
+        long here = Names.systemVat(store.kernel());
+        int own = 1;
+        for (long name : via) {
+            own += name == here ? 1 : 0;
+        }
+        return Math.floorMod(hashOf(passed) >> 16, Math.ceilDiv(own, LOOKS_PER_PLACE)) == 0;
     }
 
     private long[] withoutRetired(long[] via) {

@@ -34,7 +34,11 @@ public final class Script {
     }
 
     public Script(Settings settings) {
-        rig = new Rig(1, 3, Set.of(), settings, _ -> this::run);
+        this(settings, 3);
+    }
+
+    public Script(Settings settings, int kernels) {
+        rig = new Rig(1, kernels, Set.of(), settings, _ -> this::run);
         client = caller(0, "main", false);
     }
 
