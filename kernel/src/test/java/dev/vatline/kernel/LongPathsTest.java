@@ -63,8 +63,9 @@ class LongPathsTest {
     void andOneThatGoesRoundManyKernels() {
         int kernels = 12;
         Script wide = new Script(Settings.DEFAULT, kernels);
-        long[] ring =
-                IntStream.range(0, kernels).mapToLong(it -> wide.vat("vat" + it, it)).toArray();
+        long[] ring = IntStream.range(0, kernels)
+                .mapToLong(it -> wide.vat("vat" + it, it))
+                .toArray();
         wide.on("link", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         wide.on("again", play -> {
             if (play.number() > 0) {

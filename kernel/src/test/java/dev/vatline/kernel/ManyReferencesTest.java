@@ -80,6 +80,35 @@ class ManyReferencesTest {
         script.finish();
     }
 
+    /** Bob's entry for the account lingers, since his call on it follows one from a kernel that is cut off. */
+    @Test
+    void itDoesNotWaitBehindAnEntryWhoseCallIsStuck() {
+        long account = script.vat("account", 1);
+        long bob = script.vat("bob", 1);
+        long messenger = script.vat("messenger", 0);
+        long absent = script.vat("absent", 2);
+        script.on("introduce", play -> {
+            play.tell(play.argument(0), "open");
+            play.tell(play.argument(1), "pass", play.argument(0), play.argument(2));
+        });
+        script.on("pass", play -> play.tell(play.argument(1), "use", play.argument(0)));
+        script.on("use", play -> play.tell(play.argument(0), "deposit"));
+        script.settle();
+        long objectsBefore = objects();
+        gather("Fields");
+        script.rig.network.freeze(2, 1, 120_000);
+        client.tell(absent, "introduce", account, messenger, bob);
+        script.rig.clock.runFor(5000);
+        client.tell(ann, "dropFields");
+        script.rig.clock.runFor(5000);
+
+        assertThat(script.seen).isEmpty();
+        assertThat(objects()).isEqualTo(objectsBefore);
+        script.rig.clock.runFor(120_000);
+        assertThat(script.seen).containsExactly("open", "deposit");
+        script.finish();
+    }
+
     @Test
     void itMovesWithItsVat() {
         long objectsBefore = objects();

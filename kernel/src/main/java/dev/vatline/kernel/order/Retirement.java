@@ -30,6 +30,9 @@ public final class Retirement {
     /** Added to a peer's number, for the queue of the entries whose own frames are stuck there. They must not hold up the others. */
     private static final int STUCK = Names.MAX_KERNELS;
 
+    /** The queue of the entries that a step had no room for. They wait for no frame, so none may hold them up. */
+    private static final int PUT_OFF = 2 * Names.MAX_KERNELS;
+
     /** An entry to look at again when this kernel's frames to one peer have passed up to {@code sequence}. */
     private record Lingerer(long sequence, long holder, long name) {}
 
@@ -152,14 +155,14 @@ public final class Retirement {
 
     /** Notes that more of this kernel's frames may have passed at a peer. */
     public void notePassed(int peer) {
-        if (isDue(peer) || isDue(STUCK + peer)) {
+        if (isDue(peer) || isDue(STUCK + peer) || (peer == self && isDue(PUT_OFF))) {
             agenda.add(Agenda.Kind.LINGERING, peer);
         }
     }
 
     /** Does one step of an agenda's task. */
     public void review(int peer) {
-        int queue = isDue(peer) ? peer : STUCK + peer;
+        int queue = peer == self && isDue(PUT_OFF) ? PUT_OFF : isDue(peer) ? peer : STUCK + peer;
         long mentions = 0;
         for (int i = 0; i < STEP_ENTRIES && mentions < Drops.STEP_MENTIONS && isDue(queue); i++) {
             Span span = Objects.requireNonNull(spans.edit(queue, 0));
@@ -188,11 +191,11 @@ public final class Retirement {
     }
 
     private void putOff(Key entry) {
-        Span span = spans.editOrAdd(self, 0, Span::new);
+        Span span = spans.editOrAdd(PUT_OFF, 0, Span::new);
         if (span.isEmpty()) {
             agenda.add(Agenda.Kind.LINGERING, self);
         }
-        lingerers.push(self, span, new Lingerer(0, entry.major(), entry.minor()));
+        lingerers.push(PUT_OFF, span, new Lingerer(0, entry.major(), entry.minor()));
     }
 
     private void retire(long holder, Entry entry, boolean mayLinger) {
@@ -261,8 +264,10 @@ public final class Retirement {
 
     private boolean isDue(int queue) {
         Span span = spans.peek(queue, 0);
-        return span != null
-                && lingerers.get(queue, span.head()).sequence
-                        <= (queue < STUCK ? links.reported(queue) : links.passed(queue - STUCK));
+        if (span == null || queue == PUT_OFF) {
+            return span != null;
+        }
+        return lingerers.get(queue, span.head()).sequence
+                <= (queue < STUCK ? links.reported(queue) : links.passed(queue - STUCK));
     }
 }
