@@ -321,6 +321,21 @@ Someone who did not make these changes read both forms and ran the new ones, exc
 | `SecondFailureTest` expects a crash and a loss to fail, not a pause and a loss | The pause now passes, in seven forms. The fix's price, a restart early in a pause, had no test | Right. That price is now a test that is expected to fail, and another shows that the wait ends with no override |
 | `Storm` damages disks during the founding, and `GateStorm` has one more round | An excuse was removed. The new round comes last, so earlier faults are the same | Stricter |
 
+## Cuts, waiting steps and second losses
+
+A model that did not make these changes read both forms.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `SecondLossTest` replaces seed 82000160 | With its fix taken out, both of its tests fail, one because the kernels keep committing | As strict, and no longer tied to a seed |
+| The oracle sees what a waiting step carries, and seed 82001468 is no longer pinned | That seed passes with the new oracle on the old kernel. A carried promise now keeps all of its past, including a renewal, as one in a field did | The oracle was wrong. `OrderTest` covers the stricter half, and only that run the false alarm |
+| A missing call is excused only by a cut of its sender or a resolver | Stricter with a low cap. But runs of bare kernels record cuts under any cap, so a wrongful cut excused its missing calls | **Loosened there, and restored:** `OracleTest.aCutExcusesNothingInARunWhoseCapsAllowNone` |
+| Two tests in `OracleTest` say which vat was cut | No assertion was removed | Stricter |
+| A promise that the run's operator broke counts as touched by the loss | It excuses only that promise and what depends on it, though for the whole run. Only a third of the runs that go on after a loss break any | Right for the new fault |
+| A move that gave `MoveFailed` excuses nothing, and `tidy` only unpins | Each removes an excuse or a repair before the same checks | Stricter |
+| `LossDuringMergeTest` has three replicas | With one, the two kernels now share a node. With `hasHeard` taken out of `Retiring`, the new form fails in its survey | As strict |
+| `MovesDuringRepairsTest` and `Site.nameInShard` follow changed interfaces | No assertion changed | As strict |
+
 ## Reproductions that were adapted
 
 The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.

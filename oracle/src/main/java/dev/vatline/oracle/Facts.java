@@ -151,6 +151,9 @@ final class Facts {
 
     /** Whether a cut may have refused a send: one of its sender, or of a vat that resolved a promise on its way. */
     boolean mayBeCut(At<Event.Sent> at) {
+        if (!mayBeCut()) {
+            return false;
+        }
         return cutVats.contains(stepOf(at).vat())
                 || follow(at.event.target()).promises().stream()
                         .map(resolutions::get)

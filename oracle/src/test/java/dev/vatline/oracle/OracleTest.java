@@ -185,6 +185,13 @@ class OracleTest {
                 .isEmpty();
     }
 
+    @Test
+    void aCutExcusesNothingInARunWhoseCapsAllowNone() {
+        Step cut = turn("operator", new Event.Cut("ann"));
+
+        assertThat(broken(cut, turn("ann", sent("m1", ACCOUNT)))).containsExactly(Rule.EXACTLY_ONCE);
+    }
+
     private static Step failed(Ref promise, Certainty certainty, String cause) {
         return turn("ann", new Event.Told(promise, new Result.Failure(certainty, cause)));
     }
