@@ -82,10 +82,13 @@ final class CheckIns {
         return refused != null && nowMillis - refused <= silentAfterMillis;
     }
 
-    /** Whether half of a kernel's holders are silent and none leads it, as when a loss catches a replica on its way. */
+    /**
+     * Whether none leads a kernel, and enough of its holders are silent to be most of its voters, as when a loss catches a
+     * replica on its way. However many newcomers answer, they may have no votes yet.
+     */
     boolean isStuck(ClusterMap.Seat seat) {
-        long present = seat.holders().stream().filter(this::isPresent).count();
-        return 2 * present <= seat.holders().size()
+        long silent = seat.holders().stream().filter(node -> !isPresent(node)).count();
+        return 2 * silent >= seat.replicas().size()
                 && nowMillis - ledMillis.getOrDefault(seat.kernel(), startedMillis) > silentAfterMillis;
     }
 

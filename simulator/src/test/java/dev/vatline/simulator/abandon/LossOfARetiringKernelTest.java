@@ -73,6 +73,23 @@ class LossOfARetiringKernelTest {
         }
     }
 
+    /** Four of its six holders still answer, but three of those have no vote. */
+    @Test
+    void aKernelThatLosesTwoNodesAsItSetsOutCanBeAbandoned() {
+        startRetiring(3, "east");
+        world.runUntil(() -> !world.map().kernel(RETIRING).leaving().isEmpty());
+        world.node("south-1").destroy();
+        world.node("south-2").destroy();
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(7, 8), ""))))
+                .isInstanceOf(AdminReply.Refused.class);
+        site.amend(new Amendment.Abandon(List.of(RETIRING, 7, 8), ""));
+        site.repair();
+
+        assertThatTheBookIsWhole();
+    }
+
     @Test
     void aLoneReplicasNodeThatIsLostDuringTheMergeDoesNotTakeItsNeighbour() {
         startRetiring(1, "");
