@@ -336,6 +336,17 @@ A model that did not make these changes read both forms.
 | `LossDuringMergeTest` has three replicas | With one, the two kernels now share a node. With `hasHeard` taken out of `Retiring`, the new form fails in its survey | As strict |
 | `MovesDuringRepairsTest` and `Site.nameInShard` follow changed interfaces | No assertion changed | As strict |
 
+## First values and overdue timers
+
+Someone who did not make the first three changes read both forms and ran the new ones.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `SleepingObjectsTest`'s random chains also change an initializer's value | Four faults were planted in the upgrade check. Both forms caught three, in as many seeds. Only the new one caught a changed first value, in one seed of eight | The old form avoided the bug. Stricter |
+| `Versions` can run a program unchecked | Only new tests ask for that | As strict |
+| `SavedValuesTest` expects the most negative delay to give the deadline 0, not the turn's time | The turn's time made overdue timers tie, against the promise of their order. The value is still exact. On a real node, timers at `Instant.MIN`, three days ago and a second ago fired in that order | The test was wrong. As strict |
+| `VersionsTest` no longer demands that a release's object is parked for an unknown field beside an empty table of another name | That [parked objects under an unchanged jar](bug-stricter-checks-hit-old-programs.md). An object that lists its tables must still be parked | The test was wrong for a release's objects. The checker's own change |
+
 ## Reproductions that were adapted
 
 The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.
