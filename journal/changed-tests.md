@@ -347,6 +347,17 @@ Someone who did not make the first three changes read both forms and ran the new
 | `SavedValuesTest` expects the most negative delay to give the deadline 0, not the turn's time | The turn's time made overdue timers tie, against the promise of their order. The value is still exact. On a real node, timers at `Instant.MIN`, three days ago and a second ago fired in that order | The test was wrong. As strict |
 | `VersionsTest` no longer demands that a release's object is parked for an unknown field beside an empty table of another name | That [parked objects under an unchanged jar](bug-stricter-checks-hit-old-programs.md). An object that lists its tables must still be parked | The test was wrong for a release's objects. The checker's own change |
 
+## Long paths, many references and accusations
+
+Someone who did not make these changes read both forms and ran the new ones.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| The test of `PathTooLong` moved to `LongPathsTest`, and runs after an abandonment | Nobody held the old path, and the manual limits only promises that programs hold. The new path is as long, with the same three assertions. A path of 4,097 held promises on healthy kernels was run once, and both its promise and its call failed so | The test was wrong. The new one is as strict on the limit, and another shows that a held promise is not pruned. The run on healthy kernels takes over two minutes, and is not kept |
+| `ManyReferencesTest` replaces the expected failure for a turn that drops many references | The same 20,000 references and the same bound, until all are collected and not only for the turn | Stricter |
+| `StuckFramesTest` shares its steps among its cases | The same steps, times and assertions, and a case with ten times the targets | Stricter |
+| `CulpritsTest` and `HeapBlameTest` follow new signatures | No assertion changed | As strict |
+
 ## Reproductions that were adapted
 
 The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.
