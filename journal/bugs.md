@@ -37,6 +37,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A kernel stays down after an override gives up a commit that a peer saw](bug-a-contradicted-kernel-stays-down.md)
 - [A kernel stopped on reading a large answer that it had deleted](bug-deleted-answer-was-read.md)
 - [A kernel that an override had resumed stopped again](bug-an-override-was-forgotten.md)
+- [A kernel that lost two nodes on its way to its heir could not be abandoned](bug-newcomers-hid-a-lost-kernel.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](bug-heir-was-dead.md)
 - [A kernel's only replica was moved onto a node whose volume was not mounted](bug-kernel-moved-onto-a-wrong-folder.md)
 - [A keyed POST got 500 when its session ended](bug-keyed-post-got-500.md)
@@ -48,6 +49,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A leader whose disk hung stopped a kernel that had two sound replicas](bug-leaders-hung-disk-stopped-a-kernel.md)
 - [A local restore refused the backup of a spread cluster with a retired region](bug-local-restore-after-a-retired-region.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](bug-lone-replica-dropped-a-damaged-write.md)
+- [A loop that went round five or more kernels still failed with `PathTooLong`](bug-long-paths-over-many-kernels.md)
 - [A map's keys could not be migrated from strings](bug-map-keys-not-migrated.md)
 - [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
@@ -121,10 +123,12 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Confirmed calls were dropped as repeats, after old folders or a change of leader](bug-new-calls-took-lost-numbers.md)
 - [Damage beside an empty disk asked for an override, though nothing could be lost](bug-damage-beside-an-empty-disk.md)
 - [Does a call on `p.get()` come through the resolution?](bug-resolution-first-and-plain-values.md)
+- [Dropped references past the first 1,024 waited for an unrelated cut to heal](bug-put-off-drops-waited-for-a-cut.md)
 - [Five limits that were weighed and left](bug-bounds-that-stay-open.md)
 - [Founders that all started on empty folders founded a new, empty cluster](bug-empty-folders-founded-a-new-cluster.md)
 - [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](bug-passed-result-overtook-its-field.md)
+- [In two regions, one dead node stopped the map](bug-map-in-two-regions-stopped.md)
 - [JavaScript's `resolve` was answered before it was saved](bug-javascript-decision-unsaved.md)
 - [Keyed POSTs counted against no connection](bug-keyed-posts-were-not-counted.md)
 - [Keyed requests got wrong answers around `abandon`](bug-keys-after-abandon.md)
@@ -147,6 +151,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [RocksDB could be closed under a live iterator](bug-cursor-outlived-rocksdb.md)
 - [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
+- [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
 - [The last commits were lost with a damaged replica, though its log had them](bug-damaged-replica-kept-the-last-commits.md)

@@ -374,3 +374,12 @@ The programs and scripts that first showed the [bugs](bugs.md) were run again af
 `NettyNetworkTest.aConnectionThatClosesWhileItMoves*` made 50 cold handshakes at once, each within the 3 s that a closed connection gets, and failed on a busy machine. That asserted a time on a real clock.
 Its 50 connections now take turns after a warm-up, with the same assertions. A model that did not write the change read it: each still closes before it is made and moved, and only their overlap is gone.
 `whatWasSentBeforeTheConnectionWasMade*` had the same bound, and gained the same warm-up and nothing else.
+
+## Two later changes
+
+A model that wrote neither read both.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `VersionsTest`: a field replaced by a table of another name | It parks only if the object has saved its tables' names | The old row also parked a release's sound objects, so it was wrong for them. For others the assertion is kept. |
+| The random runs' recorder | A lost kernel's steps come from its leader of the highest term, and not from the last to open it | The old rule trusted a deposed leader's rows. No check was removed. |
