@@ -14,6 +14,8 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Upgrades | The first statements of a constructor with no arguments count as initializers. |
 | Sessions | An older process whose first attach went unanswered may take a named session back from a newer one. |
 | Timers | After `retire`, an alarm may be withdrawn twice if the heir's time is behind, so that the table's count is too low. |
+| Programs | A change of `--reach` whose shard is lost may leave kernels with different reach. |
+| `status` | It does not say when the map has a leader that cannot commit. |
 | Restores | Ids may repeat if the operator's clock is ahead. A restored cluster's `audit-log` once lacked its retirements and drains. |
 
 ## Security
@@ -29,8 +31,8 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 |---|---|
 | Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. A turn that sends or newly saves about a million references touches all their rows at once. Each token's POST session can hold 8 MiB and one answer beyond the web port's budget. |
 | Keyed POSTs | A result whose promises have since settled to over 32 MiB cannot be collected again. |
-| Loops | After `abandon`, a loop that keeps its newest result fails with `PathTooLong` past 4,096 rounds. Between two kernels, its cost grows with the square of its rounds. |
+| Loops | After `abandon`, a loop that keeps its newest result fails with `PathTooLong` past 4,096 rounds. One that changes kernel in every round becomes very slow: 2,000 rounds took over a minute. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Twins | If a node's clock steps back across its restart, a late packet of its dead process can make it exit once, at a peer that has not yet heard the live one. |
-| Retirement | Behind a frame that was relayed to a silent kernel, a move's settling waits for the heal. Rows for objects whose maker was abandoned stay until the next `abandon`. |
+| Retirement | Behind a frame that was relayed to a silent kernel, a move's settling waits for the heal, and so do the references that the vat had put off dropping. Rows for objects whose maker was abandoned stay until the next `abandon`. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. |
