@@ -67,7 +67,9 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
     }
 
     private boolean isUsable(int node) {
-        return roll.isPresent(node) && draft.nodes.get(node).standing() == Standing.ACTIVE;
+        return roll.isPresent(node)
+                && draft.nodes.get(node).standing() == Standing.ACTIVE
+                && !roll.mayHaveWrongFolder(node);
     }
 
     private String regionOf(int kernel) {
