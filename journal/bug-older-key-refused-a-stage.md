@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** A request that leaves out a decision carries an empty group, which adds nothing to its sum. An older key takes a request with groups for a retry.
 
-**Cost.** While an older key lasts, it does not notice that such a request is another one. It still refuses a retry whose stage had completed in the first attempt and has not in this one.
+**Cost.** While an older key lasts, it [does not notice](bug-older-key-answers-another-request.md) that such a request is another one. It still refuses a retry whose stage had completed in the first attempt and has not in this one.
 
 **Test.** `SavedReplicasTest.anOlderKeyDoesNotRefuse*`.

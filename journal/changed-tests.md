@@ -374,6 +374,9 @@ The programs and scripts that first showed the [bugs](bugs.md) were run again af
 `NettyNetworkTest.aConnectionThatClosesWhileItMoves*` made 50 cold handshakes at once, each within the 3 s that a closed connection gets, and failed on a busy machine. That asserted a time on a real clock.
 Its 50 connections now take turns after a warm-up, with the same assertions. A model that did not write the change read it: each still closes before it is made and moved, and only their overlap is gone.
 `whatWasSentBeforeTheConnectionWasMade*` had the same bound, and gained the same warm-up and nothing else.
+Another model that did not write it judged that one as strict. The warm-up's arrival is taken first, so it cannot stand in for the second connection's, whose packet has another number.
+That connection is still dialled, written to and closed with no wait between, and its handshake still needs several hops between threads. A planted fault, a close that drops what was queued before the handshake, failed it.
+As before, nothing forces the close to come before the handshake ends, and a warm handshake leaves less room. A stalled test thread could then make it pass without testing that, and never fail.
 
 ## Two later changes
 

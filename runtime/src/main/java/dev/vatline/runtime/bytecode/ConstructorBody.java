@@ -24,8 +24,9 @@ final class ConstructorBody {
                 .filter(LineNumber.class::isInstance)
                 .map(number -> ((LineNumber) number).line())
                 .toList();
-        // One with no parameters may be the compiler's, whose lines span the class.
-        boolean hasOwnLines = parameterSlots > 0 && !lines.isEmpty();
+        // One with no parameters may be the compiler's, whose lines span the class. That has none above its first.
+        boolean hasOwnLines =
+                !lines.isEmpty() && (parameterSlots > 0 || lines.stream().anyMatch(other -> other < lines.getFirst()));
         firstLine = hasOwnLines ? lines.getFirst() : 0;
         lastLine = hasOwnLines ? lines.getLast() : 0;
     }

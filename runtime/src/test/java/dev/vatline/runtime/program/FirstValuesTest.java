@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -95,6 +96,7 @@ class FirstValuesTest {
             strings = {
                 "long n; A(int given) { early = given; n = 500; n += given; }",
                 "long n;\nA(int given) {\nn = 500;\nn += given;\n}",
+                "long above = 1;\nlong n;\nA() {\nn = 500;\nn++;\n}",
                 "String text; long n; A(String given) { text = given; n = text.length(); n++; }"
             })
     void whatOnlyAConstructorsBodySetsIsZeroForAMigration(String members) {
@@ -102,9 +104,19 @@ class FirstValuesTest {
         assertThat(app.run("")).isEqualTo("0");
     }
 
+    @Test
+    @ExpectedToFail("this constructor compiles as an initializer and a block would, so its first statement is run")
+    void soItIsWithNoParameterAndNoInitializerAbove() {
+        assertThat(upgrade("\nlong n;\nA() {\nn = 500;\nn++;\n}" + MIGRATION, "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("0");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "long n = 100;\nA() {\nn++;\n}",
+                "long above = 1;\nA() {\nn++;\n}\nlong n = 100;",
                 "long n = 100;\nA(int given) {\nn += given;\n}",
                 "A(int given) {\nn += given;\n}\nlong n = 100;",
                 "long n = 100;\n{\nif (early > 0) n++;\n}",

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every release must finish the work in the folders of three nodes that are checked in. See docs/storage.md. */
 class SavedReplicasTest {
@@ -62,6 +63,22 @@ class SavedReplicasTest {
 
             assertThat(client.await(retry)).isEqualTo(5);
             assertThat(client.await(idle.add(0))).isEqualTo(7);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("a request with a completed stage is not compared with an older key")
+    void anOlderKeyRefusesAnotherRequestWithACompletedStage(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-replicated", data);
+        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(20)));
+                Client client = openPayments(cluster)) {
+            Till idle = client.lookup("idle", Till.class);
+            var another = client.once("paid", () -> {
+                var _ = client.promise(CompletableFuture.completedFuture("approved"));
+                return idle.add(999);
+            });
+
+            assertThatThrownBy(() -> client.await(another)).hasMessageContaining("KeyReused");
         }
     }
 
