@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of the map's replicas are in the east, and the third is on west-0. The two must be able to go on without it. */
 class MapInTwoRegionsTest {
@@ -41,5 +43,18 @@ class MapInTwoRegionsTest {
         operator.amend(new Amendment.Abandon(List.of(3, 4, 5), "west"));
 
         operator.await(reports -> reports.keepers().holders().stream().allMatch(node -> node < 3));
+    }
+
+    @Test
+    @ExpectedToFail("the replica that was cut off lost its vote, and gets it back only from both of the others")
+    void aNodeThatIsLostDuringACutLeavesTheMapWithALeaderAfterIt() {
+        var cut = world.isolate("west");
+        world.run(Duration.ofSeconds(8));
+        world.node("east-1").destroy();
+        world.run(Duration.ofSeconds(2));
+        cut.mend();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(new Health(operator.status()).problems()).doesNotContain("the map has no leader");
     }
 }
