@@ -38,6 +38,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A kernel stopped on reading a large answer that it had deleted](bug-deleted-answer-was-read.md)
 - [A kernel that an override had resumed stopped again](bug-an-override-was-forgotten.md)
 - [A kernel that lost two nodes on its way to its heir could not be abandoned](bug-newcomers-hid-a-lost-kernel.md)
+- [A kernel that was being retired moved onto a node whose volume was not mounted](bug-retiring-kernel-moved-onto-a-wrong-folder.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](bug-heir-was-dead.md)
 - [A kernel's only replica was moved onto a node whose volume was not mounted](bug-kernel-moved-onto-a-wrong-folder.md)
 - [A keyed POST got 500 when its session ended](bug-keyed-post-got-500.md)
@@ -52,6 +53,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A loop that went round five or more kernels still failed with `PathTooLong`](bug-long-paths-over-many-kernels.md)
 - [A map's keys could not be migrated from strings](bug-map-keys-not-migrated.md)
 - [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
+- [A move or an upgrade parks the first release's reordered `EnumSet`](bug-move-parks-a-first-release-set.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
 - [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
@@ -81,6 +83,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A slowed object took no call again after one of its steps had been parked](bug-slowed-object-never-left-its-stall.md)
 - [A small packet or value filled a node's heap](bug-small-input-fills-the-heap.md)
 - [A stage that had completed could not be passed inside `together`](bug-stage-in-a-block-is-released.md)
+- [A statement of a constructor with no parameters ran before a migration](bug-constructor-with-no-parameters.md)
 - [A step that touched many saved values ran each leader out of heap](bug-steps-that-touch-many-values.md)
 - [A surviving vat answered `Abandoned`](bug-survivor-answers-abandoned.md)
 - [A turn saved state that no turn could read](bug-saved-but-unreadable.md)
@@ -110,6 +113,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An object took no call again, though nothing was parked](bug-stalled-call-never-woken.md)
 - [An object's broken reference to itself mended without `renew`](bug-a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](bug-migration-reads-zero.md)
+- [An older key answers another request that has a completed stage](bug-older-key-answers-another-request.md)
 - [An override answered "done", and the kernel stayed down](bug-override-did-not-resume.md)
 - [An override split a kernel in two if the cut was recent](bug-a-recent-cut-split-a-kernel.md)
 - [An upgrade skipped a nested migration, rounded saved values or left a new field at zero](bug-upgrades-change-values.md)
@@ -128,6 +132,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Founders that all started on empty folders founded a new, empty cluster](bug-empty-folders-founded-a-new-cluster.md)
 - [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](bug-passed-result-overtook-its-field.md)
+- [In two regions, a node that dies during a cut leaves the map waiting after the heal](bug-map-in-two-regions-waits-after-a-cut.md)
 - [In two regions, one dead node stopped the map](bug-map-in-two-regions-stopped.md)
 - [JavaScript's `resolve` was answered before it was saved](bug-javascript-decision-unsaved.md)
 - [Keyed POSTs counted against no connection](bug-keyed-posts-were-not-counted.md)

@@ -7,11 +7,11 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Wrong folders | One goes unnoticed on a node that holds no kernel, or during a move. Two replicas of a kernel could move onto two such nodes. Links are not checked for lost frames after two old disks beside a third replica that lags and never restarted. |
-| Keys | While a `once` key of an earlier release lasts, another request with a completed stage, or a set of alike items, gets its result and not `KeyReused`. A retry is refused if its stage had completed only the first time. |
+| Keys | A retry across the nodes' upgrade is refused if its stage had completed only the first time. |
 | `abandon` | A lost named session's keyed call can run again if its returned promise is still undecided a key's lifetime later. So can one that a shard made before its kernel was retired into the lost one. |
 | Moves | One rule rests on argument alone: copying again after another vat's cut in the same batch. |
 | Class path | A record that replaces another in the same form is read unconverted, and a changed initializer reaches sleeping objects. In an object that a release saved, a table that took a field's place under another name starts empty. |
-| Upgrades | The first statements of a constructor with no arguments count as initializers. |
+| Upgrades | The check may miss a field that a release removed and then added again. |
 | Sessions | An older process whose first attach went unanswered may take a named session back from a newer one. |
 | Timers | After `retire`, an alarm may be withdrawn twice if the heir's time is behind, so that the table's count is too low. |
 | Programs | A change of `--reach` whose shard is lost may leave kernels with different reach. |
