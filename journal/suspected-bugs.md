@@ -6,7 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Wrong folders | One goes unnoticed on a node that holds no kernel, or during a move. Two replicas of a kernel could move onto two such nodes. Links are not checked for lost frames after two old disks beside a third replica that lags and never restarted. |
+| Wrong folders | One goes unnoticed on a node that holds no kernel, during a move, or for a few seconds on a new leader of the map. Two replicas of a kernel could move onto two such nodes. Links are not checked for lost frames after two old disks beside a third replica that lags and never restarted. |
 | Keys | A retry across the nodes' upgrade is refused if its stage had completed only the first time. |
 | `abandon` | A lost named session's keyed call can run again if its returned promise is still undecided a key's lifetime later. So can one that a shard made before its kernel was retired into the lost one. |
 | Moves | One rule rests on argument alone: copying again after another vat's cut in the same batch. |
@@ -15,8 +15,8 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Sessions | An older process whose first attach went unanswered may take a named session back from a newer one. |
 | Timers | After `retire`, an alarm may be withdrawn twice if the heir's time is behind, so that the table's count is too low. |
 | Programs | A change of `--reach` whose shard is lost may leave kernels with different reach. |
-| `status` | It does not say when the map has a leader that cannot commit. |
-| Restores | Ids may repeat if the operator's clock is ahead. A restored cluster's `audit-log` once lacked its retirements and drains. |
+| `status` | It does not say when the map has a leader that cannot commit, or how to recover the map when the first of two regions is gone. |
+| Restores | Ids may repeat if the operator's clock is ahead. A restored cluster's `audit-log` once lacked its retirements and drains, and one after `override map` lacked two changes of tokens. |
 
 ## Security
 
