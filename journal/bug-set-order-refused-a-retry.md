@@ -7,7 +7,7 @@ Found by: an independent tester (a model), on real nodes.
 **Cause.** A fingerprint is a sum with a term for each reference. Items with equal data were told apart by their position, so that two could not trade references unnoticed. A set's order differs between JVMs.
 
 **Fix.** Each such item is a group with a sum of its own, which the kernel hashes once its promises have settled. Dropping the position alone would have taken `{ab, cd}` for `{ad, cb}`.
-An older key cannot be compared with a request that has groups, so it takes that for a retry.
+An older key is [compared as it was made](bug-older-key-answers-another-request.md).
 
 **Cost.** The clients' protocol changes, and a key's row gains a byte. Two requests that differ only in how the client's own unpublished objects pair with other references in such a set count as the same.
 

@@ -7,7 +7,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Wrong folders | One goes unnoticed on a node that holds no kernel, during a move, or for a few seconds on a new leader of the map. Two replicas of a kernel could move onto two such nodes. Links are not checked for lost frames after two old disks beside a third replica that lags and never restarted. |
-| Keys | A retry across the nodes' upgrade is refused if its stage had completed only the first time. |
 | `abandon` | A lost named session's keyed call can run again if its returned promise is still undecided a key's lifetime later. So can one that a shard made before its kernel was retired into the lost one. |
 | Moves | One rule rests on argument alone: copying again after another vat's cut in the same batch. |
 | Class path | A record that replaces another in the same form is read unconverted, and a changed initializer reaches sleeping objects. In an object that a release saved, a table that took a field's place under another name starts empty. |

@@ -18,35 +18,33 @@ final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
 
-    /**
-     * Adds nothing to a sum. The keys that were saved before there were groups counted the decisions of stages, and the
-     * kernel compares no request that has a group with those.
-     */
-    private static final Fingerprint.Group OMITS_DECISIONS = new Fingerprint.Group(0, new Fingerprint(0, 0, List.of()));
-
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities identities;
     private final List<Fingerprint.Mention> mentions = new ArrayList<>();
     private final List<Fingerprint.Group> groups = new ArrayList<>();
+    private final boolean numbersAlikeItems;
     private long sum;
     private long own;
 
-    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities) {
+    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities, boolean numbersAlikeItems) {
+        this.numbersAlikeItems = numbersAlikeItems;
         this.identities = identities;
         this.stepsByResult = stepsByResult;
     }
 
     static Fingerprint of(Draft draft, Held result, LastingIdentities identities) {
-        var print = new Fingerprinter(new HashMap<>(), identities);
+        Fingerprint print = of(draft, result, identities, false);
+        return print.groups().isEmpty() ? print : print.withUngrouped(of(draft, result, identities, true));
+    }
+
+    private static Fingerprint of(Draft draft, Held result, LastingIdentities identities, boolean numbersAlikeItems) {
+        var print = new Fingerprinter(new HashMap<>(), identities, numbersAlikeItems);
         int index = 0;
         for (Draft.Step step : draft.steps) {
             // Only timing decides whether a stage completes inside the block.
             if (!(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage)) {
                 print.add(index++, step);
             }
-        }
-        if (index < draft.steps.size()) {
-            print.groups.add(OMITS_DECISIONS);
         }
         print.add(mix(-1, 0), result);
         return new Fingerprint(print.sum, print.own, print.mentions, print.groups);
@@ -57,7 +55,7 @@ final class Fingerprinter {
             add(mix(index, 0), Binder.targetOf(call));
             add(
                     mix(index, 1),
-                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName)),
+                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName), numbersAlikeItems),
                     call.mentions());
             if (call.result() != null) {
                 stepsByResult.put(call.result(), index);
@@ -65,7 +63,8 @@ final class Fingerprinter {
         } else if (step instanceof Draft.Resolve resolve) {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
-                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
+                case Outcome.Data(Value value) ->
+                    add(mix(index, 3), new ValueHash(value, false, numbersAlikeItems), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->
@@ -86,7 +85,7 @@ final class Fingerprinter {
             add(place, references.get(found.reference()));
             return;
         }
-        var item = new Fingerprinter(stepsByResult, identities);
+        var item = new Fingerprinter(stepsByResult, identities, false);
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
         groups.add(new Fingerprint.Group(place, new Fingerprint(item.sum, 0, item.mentions, item.groups)));
         own += Fingerprint.term(place, item.own);

@@ -36,11 +36,19 @@ import org.jspecify.annotations.Nullable;
 public final class IdempotencyKeys {
     private static final Outcome.Failure REUSED = new Outcome.Failure(
             Outcome.Certainty.NOT_RUN, "KeyReused", "this key was used for a different request", "kernel");
+    private static final Outcome.Failure MAYBE_REUSED = new Outcome.Failure(
+            Outcome.Certainty.UNKNOWN,
+            "KeyReused",
+            "an earlier release saved this key for a different request, or for this one with a set in another order",
+            "kernel");
+
+    /** The {@code own} of a difference that the order of a set may explain. */
+    private static final long DEPENDS_ON_ORDER = 1;
 
     /**
      * A key's row. Format 1 saved no fingerprint, and such a key answers any request.
      *
-     * @param knowsGroups false for a fingerprint of format 2, which cannot be compared with one that has groups
+     * @param knowsGroups false for a fingerprint of format 2, which depends on the order of the items that are groups now
      */
     record First(long result, long incarnation, @Nullable Fingerprint fingerprint, boolean knowsGroups) {}
 
@@ -96,18 +104,19 @@ public final class IdempotencyKeys {
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
     Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, First first) {
         expiry.renew(session.id, once.key());
-        boolean isComparable = first.knowsGroups || once.fingerprint().groups().isEmpty();
-        Fingerprint earlier = first.fingerprint != null && isComparable ? first.fingerprint : once.fingerprint();
-        if (first.incarnation == session.incarnation
-                && earlier.own() != once.fingerprint().own()) {
+        boolean isExact = first.knowsGroups || once.fingerprint().groups().isEmpty();
+        Fingerprint later = isExact ? once.fingerprint() : once.fingerprint().ungrouped();
+        Fingerprint earlier = first.fingerprint == null ? later : first.fingerprint;
+        if (first.incarnation == session.incarnation && earlier.own() != later.own()) {
             return REUSED;
         }
-        List<Mention> mentions = new ArrayList<>(once.fingerprint().mentions());
+        List<Mention> mentions = new ArrayList<>(later.mentions());
         earlier.mentions().forEach(mention -> mentions.add(new Mention(-mention.place(), mention.name())));
-        List<Group> groups = new ArrayList<>(once.fingerprint().groups());
+        List<Group> groups = new ArrayList<>(later.groups());
         earlier.groups().forEach(group -> groups.add(new Group(-group.place(), group.item())));
-        Fingerprint difference =
-                reduce(session.id, new Fingerprint(once.fingerprint().sum() - earlier.sum(), 0, mentions, groups));
+        Fingerprint difference = reduce(
+                session.id,
+                new Fingerprint(later.sum() - earlier.sum(), isExact ? 0 : DEPENDS_ON_ORDER, mentions, groups));
         long[] awaited = difference.names();
         if (awaited.length > 0) {
             long resolver = store.fresh(Names.Kind.RESOLVER);
@@ -157,7 +166,7 @@ public final class IdempotencyKeys {
                 return failure.asUnknown();
             }
         }
-        return REUSED;
+        return difference.own() == DEPENDS_ON_ORDER ? MAYBE_REUSED : REUSED;
     }
 
     /** Folds in all references but the unsettled promises, and drops those that cancel out. */

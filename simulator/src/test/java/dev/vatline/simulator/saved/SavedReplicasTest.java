@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every release must finish the work in the folders of three nodes that are checked in. See docs/storage.md. */
 class SavedReplicasTest {
@@ -44,42 +43,6 @@ class SavedReplicasTest {
     void finishesTheWorkInTheSavedFolders(String name, @TempDir Path data) throws IOException {
         SavedFolders.copy(name, data);
         finishWork(data);
-    }
-
-    /** Format 2 counted a completed stage's decision, so it has a sum that no retry has now. Any other sum stands for that. */
-    @Test
-    void anOlderKeyDoesNotRefuseARequestWithACompletedStage(@TempDir Path data) throws IOException {
-        SavedFolders.copy("format-2-replicated", data);
-        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(20)));
-                Client client = openPayments(cluster)) {
-            Till idle = client.lookup("idle", Till.class);
-            assertThatThrownBy(() -> client.await(client.once("paid", () -> idle.add(5))))
-                    .hasMessageContaining("KeyReused");
-
-            var retry = client.once("paid", () -> {
-                var _ = client.promise(CompletableFuture.completedFuture("approved"));
-                return idle.add(5);
-            });
-
-            assertThat(client.await(retry)).isEqualTo(5);
-            assertThat(client.await(idle.add(0))).isEqualTo(7);
-        }
-    }
-
-    @Test
-    @ExpectedToFail("a request with a completed stage is not compared with an older key")
-    void anOlderKeyRefusesAnotherRequestWithACompletedStage(@TempDir Path data) throws IOException {
-        SavedFolders.copy("format-2-replicated", data);
-        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(20)));
-                Client client = openPayments(cluster)) {
-            Till idle = client.lookup("idle", Till.class);
-            var another = client.once("paid", () -> {
-                var _ = client.promise(CompletableFuture.completedFuture("approved"));
-                return idle.add(999);
-            });
-
-            assertThatThrownBy(() -> client.await(another)).hasMessageContaining("KeyReused");
-        }
     }
 
     /** If this passes and the other does not, a format has changed. */

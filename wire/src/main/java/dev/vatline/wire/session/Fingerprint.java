@@ -6,6 +6,7 @@ import dev.vatline.base.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What an idempotent request asks for, in a form that two processes agree on. They know one object by different promises,
@@ -31,6 +32,27 @@ public record Fingerprint(long sum, long own, List<Mention> mentions, List<Group
 
     public Fingerprint(long sum, long own, List<Mention> mentions) {
         this(sum, own, mentions, List.of());
+    }
+
+    /**
+     * Adds the fingerprint that format 2 took of the same request, which a key of that format is compared with. It is a
+     * group at place 0, which no item has and which adds nothing to a sum.
+     */
+    public Fingerprint withUngrouped(Fingerprint ungrouped) {
+        return new Fingerprint(
+                sum,
+                own,
+                mentions,
+                Stream.concat(groups.stream(), Stream.of(new Group(0, ungrouped)))
+                        .toList());
+    }
+
+    public Fingerprint ungrouped() {
+        return groups.stream()
+                .filter(group -> group.place == 0)
+                .map(Group::item)
+                .findFirst()
+                .orElse(this);
     }
 
     /** What a thing with this identity adds to a sum, at a place. */
