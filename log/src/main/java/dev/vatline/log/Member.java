@@ -407,7 +407,11 @@ final class Member {
                 isApplyScheduled = false;
                 advance();
             });
-        } else if (!hasMore && term != null && applier.seenIndex() >= term.firstIndex() && !store.isFull()) {
+        } else if (!hasMore
+                && term != null
+                && applier.seenIndex() >= term.firstIndex()
+                && !store.isFull()
+                && term.mayLead()) {
             context.listener().lead(term.lead());
         }
     }

@@ -24,6 +24,7 @@ final class Term {
     private final LeaderState leader;
     private final LogWriter writer;
     private final ReleaseSender releases;
+    private final AbsentFounder absentFounder;
     private List<FollowerProgress> fed = List.of();
     private List<FollowerFeed> feeds = List.of();
     private @Nullable Leading leading;
@@ -39,6 +40,7 @@ final class Term {
         this.leader = leader;
         this.writer = source.writer();
         releases = new ReleaseSender(self, leader, writer, source.peers(), desired);
+        absentFounder = new AbsentFounder(desired, leader, writer);
         leader.setElsewhere(member -> !isGathering && desired.areApart(self, member));
     }
 
@@ -63,6 +65,10 @@ final class Term {
         return leading == null ? 0 : leading.commits();
     }
 
+    boolean mayLead() {
+        return !absentFounder.isAwaited();
+    }
+
     Leadership lead() {
         leading = new Leading(source, leader, releases, this::replicate);
         steering = new Steering(self, desired, source, leader, leading);
@@ -83,6 +89,8 @@ final class Term {
         releases.tick();
         if (leading != null) {
             leading.freezeIfDue();
+        } else {
+            absentFounder.tick();
         }
         steer();
     }

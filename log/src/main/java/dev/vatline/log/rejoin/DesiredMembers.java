@@ -101,6 +101,11 @@ public final class DesiredMembers {
         return majorityMayFound && mayFound();
     }
 
+    /** Whether a witness outside the group says so. Its log may have entries all the same. */
+    public boolean hasConfirmedNothing() {
+        return majorityMayFound;
+    }
+
     public void setMajorityMayFound(boolean may) {
         majorityMayFound = may;
     }

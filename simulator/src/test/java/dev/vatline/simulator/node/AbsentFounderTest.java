@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -15,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two founders start an added kernel while the third is down, and one of the two then loses its disk. */
 class AbsentFounderTest {
@@ -68,20 +65,6 @@ class AbsentFounderTest {
     }
 
     @Test
-    void untilThenAnOverrideResumesServiceAndLosesNothing() {
-        replaceTheGuestsDisk();
-        absent.restart();
-        world.run(Duration.ofSeconds(30));
-        assertThat(operator.health().problems())
-                .anyMatch(problem ->
-                        problem.startsWith("kernel " + kernel + " ") && problem.contains("empty or damaged disks"));
-
-        assertThat(operator.ask(new AdminRequest.OverrideGate(kernel))).isEqualTo(new AdminReply.Done());
-        assertServes();
-    }
-
-    @Test
-    @ExpectedToFail("a founder that never joined looks like one that joined, committed, and lost its disk too")
     void aDiskThatIsLostInTheFirstSecondsNeedsNoOperator() {
         replaceTheGuestsDisk();
         absent.restart();
