@@ -17,7 +17,11 @@ Three keepers do not found the map either, since their real folders could come b
 | Refusing to start if the spares cannot be written | It would stop running clusters whose configuration is read-only, at their upgrade. |
 
 **Cost.** Starting again with no data means deleting the spares too. A map that loses all three folders now needs an `override`, as one that loses two does. A node writes outside its data folder,
-and the systemd unit has a second state folder for that. Where nothing outside the data lasts or can be written, nothing tells a restart from a first start, and the bug remains.
+and the systemd unit has a second state folder for that. Founders that cannot write spares [found nothing](bug-founders-without-spares.md).
+
+**Left.** Founders that lose their spares too have exactly what they had at their first start: the same configuration, the same secrets, empty disks and empty peers. Whatever they did then, they do again.
+So a fix must give the first start an input that later ones lack, and only the operator can: that is the first option above, which stops every cluster that is founded by the releases' manuals. The clock is no such input, since
+nothing says when the first start is due.
 
 **Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` and the two after it, and `SparesTest`. `norIsOneThatLosesItsSparesToo` wipes whole machines, and is expected to fail: only an explicit first start could tell them from new ones.
 The simulator's `destroy` still does that, so the other tests and the random runs get no help from spares.

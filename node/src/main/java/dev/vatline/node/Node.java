@@ -103,6 +103,12 @@ public final class Node implements Acceptor {
                 opener.culprits(),
                 this::takeFromControl);
         pasts = new KernelPasts(firstLoop, files);
+        // Several keepers wait at the gate instead, where an empty one can refill from the others.
+        if (pasts.isUnwitnessed()
+                && self.charter().keepers().replicas().equals(List.of(self.id()))
+                && machine.storage().groups().isEmpty()) {
+            throw new IllegalStateException(self.name() + " does not start: " + KernelPasts.UNWITNESSED);
+        }
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
         var options = new PeerRouter.Options(
                 tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());

@@ -51,6 +51,16 @@ class SparesTest {
         assertThat(files("real", 1, false).load(NAME)).containsExactly(7);
     }
 
+    @Test
+    void findingNoSparesProvesNothingWhereNoneCanBeWritten() throws IOException {
+        Path inTheWay = Files.createFile(folder.resolve("spares"));
+        assertThat(files("empty", 1, false).mayHaveMissedSpares()).isTrue();
+        assertThat(files("restored", 1, true).mayHaveMissedSpares()).isFalse();
+
+        Files.delete(inTheWay);
+        assertThat(files("empty", 1, false).mayHaveMissedSpares()).isFalse();
+    }
+
     private SparedFiles files(String data, long fingerprint, boolean isRestored) {
         return new SparedFiles(
                 new Storage(RealDisk.at(folder.resolve(data)), null),

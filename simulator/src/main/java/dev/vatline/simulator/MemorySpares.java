@@ -6,8 +6,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a simulated machine keeps outside its data folder. */
-final class MemorySpares implements Spares {
+public final class MemorySpares implements Spares {
     private final Map<String, byte[]> files = new HashMap<>();
+    private boolean isReadOnly;
+
+    void setReadOnly(boolean readOnly) {
+        isReadOnly = readOnly;
+    }
 
     @Override
     public byte @Nullable [] load(String name) {
@@ -16,6 +21,8 @@ final class MemorySpares implements Spares {
 
     @Override
     public void save(String name, byte[] contents) {
-        files.put(name, contents);
+        if (!isReadOnly) {
+            files.put(name, contents);
+        }
     }
 }

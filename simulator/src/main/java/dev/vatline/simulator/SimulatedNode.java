@@ -147,6 +147,12 @@ public final class SimulatedNode {
         disk.erase();
     }
 
+    /** Lasts until it is destroyed or gets an old disk. */
+    public void failSpares(boolean isFailing) {
+        note(isFailing ? "cannot write its spares" : "can write its spares again");
+        spares.setReadOnly(isFailing);
+    }
+
     public SimulatedDisk.Image saveDisk() {
         note("has its disk copied");
         return disk.copy();

@@ -52,7 +52,7 @@ public record SpareFolder(Path path, long fingerprint) implements Spares {
 
     private void warn(Exception cause) {
         LOG.warn(
-                "Cannot use {}, so this node could take an empty data folder for a first start. Set {} to a folder that it"
+                "Cannot use {}, so on an empty data folder this node founds no cluster. Set {} to a folder that it"
                         + " may write to, on another volume than its data ({})",
                 path,
                 VARIABLE,

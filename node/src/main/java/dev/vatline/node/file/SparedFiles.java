@@ -24,6 +24,11 @@ public record SparedFiles(Storage storage, Spares spares, boolean isRestored) {
         return isRestored ? null : spares.load(name);
     }
 
+    /** Whether a file that has neither copy may have been saved all the same, in a folder that is missing now. */
+    public boolean mayHaveMissedSpares() {
+        return !isRestored && !spares.canKeep();
+    }
+
     public void save(String name, byte[] contents) {
         try {
             storage.save(name, contents);

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.file.SpareFolder;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.file.Spares;
@@ -22,10 +23,16 @@ public final class KernelPasts {
     /** How long the first leaders of a process wait for the keepers, before they serve without their word. */
     private static final long PATIENCE_MILLIS = 1_500;
 
+    /** Why a node that is {@linkplain #isUnwitnessed unwitnessed} founds no cluster. */
+    public static final String UNWITNESSED = "its data folder is empty and it cannot write its spares, so it cannot tell a"
+            + " first start from a volume that is not mounted. If the cluster has run before, put its real folders back. If"
+            + " it is new, set " + SpareFolder.VARIABLE + " to a lasting folder that the node may write to, and start it again";
+
     private static final String FILE = "begun";
 
     private final SavedFile file;
     private final boolean isFolderLost;
+    private final boolean isUnwitnessed;
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
@@ -39,6 +46,7 @@ public final class KernelPasts {
         byte[] own = file.load();
         byte[] saved = own == null ? files.spare(FILE) : own;
         isFolderLost = own == null && saved != null;
+        isUnwitnessed = saved == null && files.mayHaveMissedSpares();
         begun = saved == null ? new BitSet() : BitSet.valueOf(saved);
     }
 
@@ -50,6 +58,11 @@ public final class KernelPasts {
     /** Whether only this node's spares showed that its cluster had begun. */
     public boolean isFolderLost() {
         return isFolderLost;
+    }
+
+    /** Whether nothing shows that its cluster had begun, but no spare could have been kept to show it. */
+    public boolean isUnwitnessed() {
+        return isUnwitnessed;
     }
 
     public boolean hasBegun(int kernel) {

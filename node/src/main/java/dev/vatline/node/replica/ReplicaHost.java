@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.map.KernelPasts;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.MergeProgress;
@@ -153,13 +154,13 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     /** A replica with no term has not passed the gate, and must not pass it empty if its kernel has begun before. */
     private void forbidSecondFounding() {
-        replica.setMayFound(isMapRecent && (replica.term() > 0 || !hasBegun()));
+        replica.setMayFound(isMapRecent && (replica.term() > 0 || !mayHaveBegun()));
     }
 
     /** The map can be made again, but the folders of several keepers could then come back one at a time, to another history. */
-    private boolean hasBegun() {
+    private boolean mayHaveBegun() {
         return group == Charter.KEEPERS
-                ? leaders.pasts().isFolderLost()
+                ? (leaders.pasts().isFolderLost() || leaders.pasts().isUnwitnessed())
                         && node.charter().keepers().replicas().size() > 1
                 : leaders.pasts().hasBegun(group);
     }
@@ -313,7 +314,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         boolean isEmptied = status.role() == ReplicaStatus.Role.WAITING
                 && status.term() == 0
                 && status.awaited().isEmpty()
-                && hasBegun();
+                && mayHaveBegun();
+        if (isEmptied && group == Charter.KEEPERS && leaders.pasts().isUnwitnessed()) {
+            return KernelPasts.UNWITNESSED + ". If the real folders are gone, an override makes the map again.";
+        }
         if (isEmptied && group == Charter.KEEPERS) {
             return "the cluster had begun, and the folders of the map's replicas are empty. Put the real ones back, or mount their"
                     + " volumes, and restart their nodes. If they are gone, an override makes the map again from the nodes' copies.";

@@ -168,6 +168,60 @@ class ForgottenPastTest {
         assertNeverServes(KERNEL);
     }
 
+    /** The folders are those of a cluster that has never had spares, and it goes on running without them. */
+    @Test
+    void norIsOneThatCannotWriteSpares() {
+        start(3);
+        Map<SimulatedNode, Image> real = saveDisks(world.nodes());
+        real.forEach(SimulatedNode::restoreDisk);
+        startWithoutSpares(world.nodes());
+        assertThat(count(2)).isEqualTo(2);
+
+        real = saveDisks(world.nodes());
+        for (int starts = 0; starts < 2; starts++) {
+            loseEveryDataFolder();
+            assertNeverServes(KERNEL);
+        }
+        assertThat(problems()).anyMatch(problem -> problem.contains("cannot write its spares"));
+
+        real.forEach(SimulatedNode::restoreDisk);
+        startWithoutSpares(world.nodes());
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @Test
+    void aNewClusterIsFoundedOnceItCanWriteThem() {
+        world = World.plan().start();
+        world.nodes().forEach(SimulatedNode::destroy);
+        startWithoutSpares(world.nodes());
+        assertNeverServes(KERNEL);
+
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(node -> node.failSpares(false));
+        world.heal();
+        assertThat(world.runUntil(() -> serves(KERNEL), A_WHILE)).isTrue();
+    }
+
+    @Test
+    void aKeeperThatCannotWriteThemStillRefillsFromTheOthers() {
+        start(3);
+        SimulatedNode keeper = world.node("east-0");
+        keeper.destroy();
+        startWithoutSpares(List.of(keeper));
+
+        assertThat(keeper.hasCaughtUp()).isTrue();
+    }
+
+    @Test
+    void theOnlyKeeperDoesNotStartOnAnEmptyFolderIfItCannotWriteThem() {
+        start(1);
+        SimulatedNode keeper = world.node("east-0");
+        keeper.destroy();
+        keeper.failSpares(true);
+
+        assertThatThrownBy(keeper::restart).hasStackTraceContaining("cannot write its spares");
+    }
+
     @Test
     void norIsOneOfASingleNode() {
         world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
@@ -336,6 +390,12 @@ class ForgottenPastTest {
     private void putBack(Map<SimulatedNode, Image> disks) {
         disks.forEach(SimulatedNode::restoreDisk);
         world.heal();
+        world.run(A_WHILE);
+    }
+
+    private void startWithoutSpares(List<SimulatedNode> nodes) {
+        nodes.forEach(node -> node.failSpares(true));
+        nodes.forEach(SimulatedNode::restart);
         world.run(A_WHILE);
     }
 

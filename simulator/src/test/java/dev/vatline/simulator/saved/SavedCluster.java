@@ -1,5 +1,6 @@
 package dev.vatline.simulator.saved;
 
+import dev.vatline.simulator.MemorySpares;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -20,7 +21,6 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.file.Spares;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
@@ -179,7 +179,7 @@ final class SavedCluster implements AutoCloseable {
                         process.newLoop(),
                         host,
                         folder.storage(),
-                        Spares.NONE,
+                        new MemorySpares(),
                         LogTuning.TINY,
                         random.nextLong(),
                         () -> Usage.NONE,
