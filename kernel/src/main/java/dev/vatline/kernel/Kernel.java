@@ -10,7 +10,6 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * What a driver sees of a kernel: a state machine with no I/O, thread, clock or randomness.
@@ -49,12 +48,10 @@ public interface Kernel {
     void routeChanged(int peer);
 
     /**
-     * Gives this leader's term, before the first seal. If the rows may lack commits that peers have seen, each peer checks that it
+     * Gives this leader's term, before the first seal. The rows may lack commits that peers have seen, so each peer checks that it
      * has had no frame from those, before it takes a new one from this leader or a later one.
-     *
-     * @param mayHaveLostAfter is asked that about the last term in which the rows changed, or zero if that is not known
      */
-    void lead(int term, IntPredicate mayHaveLostAfter);
+    void lead(int term);
 
     /** Starts a client's connection. Its number must be higher than that of every earlier one. */
     void clientConnected(long connection, Principal principal);

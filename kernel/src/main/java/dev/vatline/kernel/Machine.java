@@ -23,7 +23,6 @@ import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
@@ -125,8 +124,8 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void lead(int term, IntPredicate mayHaveLostAfter) {
-        protocol.links.lead(term, mayHaveLostAfter);
+    public void lead(int term) {
+        protocol.links.lead(term);
     }
 
     @Override

@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import java.util.function.IntPredicate;
 
 /**
  * Counts the times that a kernel's rows may have gone back. After each, a link's next frame starts a {@link Fork}, since it could
@@ -42,8 +41,9 @@ final class Doubts {
         isChanged = true;
     }
 
-    void lead(int term, IntPredicate mayHaveLostAfter) {
-        if (mayHaveLostAfter.test(lastTerm)) {
+    /** Every new term is one: a leader cannot tell whether those that elected it have restarted on old disks. */
+    void lead(int term) {
+        if (term != lastTerm) {
             add();
         }
         lastTerm = term;

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -353,9 +352,9 @@ public final class Links {
         doubts.add();
     }
 
-    /** Notes this leader's term, and {@linkplain #doubt doubts} if commits may have been lost after the last leader's. */
-    public void lead(int term, IntPredicate mayHaveLostAfter) {
-        doubts.lead(term, mayHaveLostAfter);
+    /** Notes this leader's term, and {@linkplain #doubt doubts} if the rows last changed in another. */
+    public void lead(int term) {
+        doubts.lead(term);
     }
 
     public void routeChanged(int peer) {

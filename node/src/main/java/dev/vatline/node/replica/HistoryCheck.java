@@ -50,7 +50,6 @@ final class HistoryCheck {
     private int suspectedTerm;
     private @Nullable Loss refusal;
     private int term;
-    private int firstSeenTerm = Integer.MAX_VALUE;
     private long firstIndex;
     private int overriddenTicks;
     private int overriddenTerm;
@@ -77,19 +76,6 @@ final class HistoryCheck {
     void elected(int newTerm, long commitIndex) {
         term = newTerm;
         firstIndex = commitIndex;
-        sawLeader(newTerm);
-    }
-
-    void sawLeader(int ofTerm) {
-        firstSeenTerm = Math.min(firstSeenTerm, ofTerm);
-    }
-
-    /**
-     * Whether commits may have been lost since the kernel last ran, in a term. Only an override loses any, or a restart of
-     * all its replicas on old disks. After such a restart, every leader that this replica sees has a later term.
-     */
-    boolean mayHaveLostAfter(int lastTerm) {
-        return lastTerm < firstSeenTerm || Replica.isOverrideBetween(lastTerm, term);
     }
 
     /** Why the kernel must not be opened now, or empty. Nothing else may have written to the rows. */

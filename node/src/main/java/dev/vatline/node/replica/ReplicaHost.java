@@ -397,7 +397,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void open(Leadership finality) {
         driver = leaders.startKernel(group, finality, loop, this, recorders.get());
-        driver.tell(kernel -> kernel.lead(term, history::mayHaveLostAfter));
+        driver.tell(kernel -> kernel.lead(term));
         tellOfGone();
         started();
         placeWaitingClients();
@@ -454,9 +454,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void leaderChanged(int leader, int newTerm) {
-        if (leader != Replica.NOBODY) {
-            history.sawLeader(newTerm);
-        }
         if (leader != self && leader != Replica.NOBODY) {
             leaders.lostHistories().forget(group);
         }

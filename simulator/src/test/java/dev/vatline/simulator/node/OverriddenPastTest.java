@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -167,6 +168,42 @@ class OverriddenPastTest {
     void norIfThatKernelsLeaderChangesToo() {
         Supplier<String> diary = loseAOneWayCallUnnoticed(3);
         dictateUnheardAndChangeLeader();
+
+        assertArrivedOrStopped(diary);
+    }
+
+    /** That replica has the best log, so it leads, and it has no restart of its own to make it wary. */
+    @Test
+    void norIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted() {
+        Supplier<String> diary = startDiary(3);
+        SimulatedNode lagging = world.nodesIn(region).stream()
+                .filter(node -> node != world.leaderOf(kernel))
+                .findFirst()
+                .orElseThrow();
+        Map<SimulatedNode, Image> old = saveDisks();
+        old.remove(lagging);
+        dictate("first");
+        Cut cut = world.network()
+                .partition(
+                        List.of(lagging.host()),
+                        world.hosts().stream().filter(host -> host != lagging.host()).toList());
+        try (Client client = client()) {
+            client.await(client.lookup("aide", Scribe.class).dictate("before"));
+        }
+        world.run(Duration.ofMillis(200));
+        old.forEach(SimulatedNode::restoreDisk);
+        world.run(Duration.ofSeconds(1));
+        Cut outside = world.isolate("west");
+        cut.mend();
+        old.keySet().forEach(SimulatedNode::restart);
+        world.runUntil(this::serves);
+        assertThat(world.leaderOf(kernel)).isEqualTo(lagging);
+        assertThat(diary.get()).isEqualTo("firstbefore");
+        try (Client client = client()) {
+            client.await(client.lookup("aide", Scribe.class).dictate("after"));
+        }
+        outside.mend();
+        world.run(A_WHILE);
 
         assertArrivedOrStopped(diary);
     }
