@@ -44,3 +44,4 @@ The format (one byte), the contents, and their checksum. They are replaced by re
 |---|---|
 | `kernel-N` | Parts. Each has its length and CRC-32C (four bytes each, big-endian), and a list of keys and values in ascending order. |
 | `manifest` | `vatline backup` and a line feed, this format, the rows' format, the backup's number, its time, the charter, and each kernel's size, count of rows and the SHA-256 of its parts' lists. Then the SHA-256 of all that. It is written last. |
+| `manifest-stopped` | The same, in its place, in a copy of one kernel that has lost history. Only that kernel has a file. |

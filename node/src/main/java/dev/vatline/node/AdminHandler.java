@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.log.Leadership;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
@@ -201,7 +202,10 @@ final class AdminHandler {
         shard.loop.execute(() -> {
             ReplicaHost host = shard.replicas.get(request.kernel());
             KernelDriver driver = host == null ? null : host.driver();
-            if (host == null || driver == null) {
+            Leadership stopped = host == null ? null : host.stoppedLeadership();
+            if (host != null && stopped != null) {
+                host.capture().takeStopped(request, stopped, reply);
+            } else if (host == null || driver == null) {
                 reply.accept(new AdminReply.Refused("its leader has changed"));
             } else {
                 host.capture().take(request, driver, reply);

@@ -1,5 +1,7 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.node.backup.StoppedCopy;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.backup.Backup;
@@ -27,17 +29,28 @@ import picocli.CommandLine.Parameters;
                     + " it fails with exit code 1 and leaves nothing: run it again."
         })
 public final class BackupCommand implements Callable<Integer> {
+    record StoppedSummary(int kernel, long rows, long bytes) {}
+
     @Parameters(paramLabel = "FOLDER", description = "A new or empty folder.")
     private Path folder = Path.of("");
 
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
+    @Option(
+            names = "--stopped-kernel",
+            paramLabel = "N",
+            description = "Copy only what is left of this kernel, which has lost history. That can be exported, but not restored.")
+    private @Nullable Integer stoppedKernel;
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
+        if (stoppedKernel != null) {
+            return copyStopped(stoppedKernel);
+        }
         Meter meter = new Meter();
         Manifest manifest;
         try (Operator operator = new Operator(cluster)) {
@@ -52,6 +65,25 @@ public final class BackupCommand implements Callable<Integer> {
         }
         BackupSummary summary = BackupSummary.of(manifest);
         System.out.println(json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".");
+        return 0;
+    }
+
+    private int copyStopped(int kernel) throws IOException {
+        Manifest manifest;
+        try (Operator operator = new Operator(cluster)) {
+            manifest = StoppedCopy.take(
+                    operator.client(),
+                    CompletableFuture::join,
+                    kernel,
+                    folder,
+                    new SecureRandom().nextLong(),
+                    Instant.now().truncatedTo(ChronoUnit.SECONDS));
+        }
+        System.out.println(
+                json
+                        ? Json.line(new StoppedSummary(kernel, manifest.rows(), manifest.bytes()))
+                        : "Saved what is left of kernel %d in %s: %d rows, %s. Read it with `vatline export`."
+                                .formatted(kernel, folder, manifest.rows(), Words.size(manifest.bytes())));
         return 0;
     }
 }

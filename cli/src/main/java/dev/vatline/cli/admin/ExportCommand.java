@@ -26,7 +26,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
-        Restore backup = Restore.open(folder);
+        Restore backup = Restore.openToList(folder);
         Path parent = file.toAbsolutePath().resolveSibling(".").normalize();
         if (Files.exists(file)) {
             throw new IllegalStateException(file + " exists, and an export replaces nothing");

@@ -1,5 +1,9 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.simulator.machine.SimulatedDisk.Image;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.backup.StoppedCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +178,39 @@ class ExportTest {
 
         assertThat(ask(file, "SELECT key || value FROM rows"))
                 .isEqualTo("[1798761600000000000,\"a\\u0001b\"]{\"@form\":2,\"units\":100}");
+    }
+
+    /** Kernel 3's folders go back past a payment whose payee, in another kernel, has had it. */
+    @Test
+    void whatIsLeftOfAKernelThatHasLostHistoryCanBeExportedButNotRestored() throws Exception {
+        World world = World.plan().regions("east", "west").start();
+        Client client = world.clientProcess("payer", "east", options -> options.onKernel(0)).client();
+        List<Purse> purses = open(world, client);
+        client.await(purses.get(3).pay(1, purses.get(0), "kept"));
+        world.settle();
+        assertThatThrownBy(() -> copyStopped(world, "early")).hasMessageContaining("no leader that has lost history");
+
+        List<SimulatedNode> west = world.nodesIn("west");
+        List<Image> old = west.stream().map(SimulatedNode::saveDisk).toList();
+        client.await(purses.get(3).pay(10, purses.get(0), "lost"));
+        IntStream.range(0, west.size()).forEach(i -> west.get(i).restoreDisk(old.get(i)));
+        world.heal();
+        var _ = purses.get(3).deposit(0, "");
+        world.run(Duration.ofSeconds(15));
+        assertThatThrownBy(() -> backUp(world, "whole")).isInstanceOf(BackupException.class);
+
+        Path copy = copyStopped(world, "left");
+        Path file = folder.resolve("left.db");
+        export(copy, file);
+        assertThat(ask(file, "SELECT group_concat(name) FROM vats")).isEqualTo("purse 3");
+        assertThat(ask(file, SAVED)).isEqualTo("999999");
+        assertThatThrownBy(() -> Restore.open(copy)).hasMessageContaining("not restored");
+    }
+
+    private Path copyStopped(World world, String name) {
+        Path copy = folder.resolve(name);
+        StoppedCopy.take(world.operator("east"), world::await, 3, copy, world.random().nextLong(), world.now());
+        return copy;
     }
 
     private static List<Purse> open(World world, Client client) {

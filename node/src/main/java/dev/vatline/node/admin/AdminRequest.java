@@ -88,7 +88,9 @@ public sealed interface AdminRequest {
             KEEP,
             END,
             /** In place of {@link #PREPARE}, has the kernel tell its clients nothing from its cut until it confirms. */
-            PREPARE_HOLDING
+            PREPARE_HOLDING,
+            /** In place of the first three, for a kernel that has lost history. Its rows are part of no cut. */
+            OPEN_STOPPED
         }
     }
 

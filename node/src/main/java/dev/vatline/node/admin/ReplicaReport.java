@@ -33,6 +33,9 @@ public record ReplicaReport(
         long commits,
         long syncs,
         @Nullable Census census) {
+    /** The words in the problem of such a leader, whichever release found it. */
+    public static final String LOST_HISTORY = "has lost history";
+
     /** Why it cannot take its part in commits now, or empty. */
     public String unreadiness() {
         if (!problem.isEmpty()) {
@@ -44,6 +47,11 @@ public record ReplicaReport(
         return role == Role.FOLLOWER || role == Role.LEADER
                 ? "no leader is ready"
                 : roleName().replace('_', ' ');
+    }
+
+    /** Whether it leads, and so has all that is left of its kernel, but will not serve that. */
+    public boolean refusesForLostHistory() {
+        return role == Role.LEADER && !isServing && problem.contains(LOST_HISTORY);
     }
 
     public String roleName() {

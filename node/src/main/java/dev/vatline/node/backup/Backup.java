@@ -13,9 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
-    /** In the manifest, for a kernel that has no file. */
-    private static final KernelFile ABANDONED = new KernelFile(0, 0, "");
-
     /** Waits for a reply: by blocking, or by running a simulation. */
     public interface Waiter {
         AdminReply await(CompletableFuture<AdminReply> reply);
@@ -87,10 +84,10 @@ public final class Backup implements Snapshot.Reader<Manifest> {
     @Override
     public Manifest finish() {
         List<KernelFile> files = charter.map().kernels().stream()
-                .map(seat -> done.getOrDefault(seat.kernel(), ABANDONED))
+                .map(seat -> done.getOrDefault(seat.kernel(), KernelFile.NONE))
                 .toList();
         Manifest manifest = new Manifest(id, now, charter, files);
-        folder.complete(manifest);
+        folder.complete(BackupFolder.MANIFEST, manifest);
         return manifest;
     }
 

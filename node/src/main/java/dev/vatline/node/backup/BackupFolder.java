@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 final class BackupFolder {
     static final String MANIFEST = "manifest";
 
+    /** That of a {@link StoppedCopy} has another name, so that no release restores it. */
+    static final String STOPPED_MANIFEST = "manifest-stopped";
+
     private final Path path;
     private final Map<Path, FileChannel> files = new LinkedHashMap<>();
 
@@ -65,8 +68,8 @@ final class BackupFolder {
     }
 
     /** A manifest that a crash tore has the wrong checksum. */
-    void complete(Manifest manifest) {
-        Path file = path.resolve(MANIFEST);
+    void complete(String name, Manifest manifest) {
+        Path file = path.resolve(name);
         FileChannel channel = open(file);
         write(file, channel, ByteBuffer.wrap(manifest.encode()));
         syncAndClose(file, channel);

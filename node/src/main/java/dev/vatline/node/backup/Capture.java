@@ -1,5 +1,6 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.log.Leadership;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.host.GraphScan;
 import dev.vatline.log.store.View;
@@ -83,6 +84,27 @@ public final class Capture {
         step(request, driver, reply);
     }
 
+    /** Takes a step of a {@link StoppedCopy}, from a leader that runs no kernel and writes nothing. */
+    public void takeStopped(AdminRequest.Copy request, Leadership leadership, Consumer<AdminReply> reply) {
+        if (request.step() == Step.OPEN_STOPPED) {
+            end();
+            backup = request.backup();
+            view = leadership.view();
+            isConfirmed = true;
+        }
+        if (isCurrent(request, reply)) {
+            switch (request.step()) {
+                case OPEN_STOPPED, KEEP -> reply.accept(DONE);
+                case READ -> read(reply);
+                case END -> {
+                    end();
+                    reply.accept(DONE);
+                }
+                case PREPARE, PREPARE_HOLDING, CUT, CONFIRM -> reply.accept(new AdminReply.Refused("it has stopped"));
+            }
+        }
+    }
+
     /** Takes a step of a search for cycles. That has a cut like a backup's, but only the references leave this node. */
     public void scan(AdminRequest.Scan request, KernelDriver driver, Consumer<AdminReply> reply) {
         step(new AdminRequest.Copy(request.kernel(), request.search(), request.step()), driver, answer -> {
@@ -118,18 +140,16 @@ public final class Capture {
             backup = request.backup();
             withholds = request.step() == Step.PREPARE_HOLDING;
         }
-        if (backup == NONE || backup != request.backup()) {
-            reply.accept(
-                    new AdminReply.Refused("its leader has changed, or has given this backup up as silent or slow"));
+        if (!isCurrent(request, reply)) {
             return;
         }
-        heardNanos = loop.steadyNanos();
         switch (request.step()) {
             case PREPARE, PREPARE_HOLDING, KEEP -> reply.accept(DONE);
             case CUT -> {
                 meet(backup, driver);
                 reply.accept(view == null ? new AdminReply.Refused("it has stopped") : DONE);
             }
+            case OPEN_STOPPED -> reply.accept(new AdminReply.Refused("it is serving"));
             case CONFIRM -> confirm(driver, reply);
             case READ -> read(reply);
             case END -> {
@@ -137,6 +157,17 @@ public final class Capture {
                 reply.accept(DONE);
             }
         }
+    }
+
+    /** Refuses a step of any other backup. */
+    private boolean isCurrent(AdminRequest.Copy request, Consumer<AdminReply> reply) {
+        if (backup == NONE || backup != request.backup()) {
+            reply.accept(
+                    new AdminReply.Refused("its leader has changed, or has given this backup up as silent or slow"));
+            return false;
+        }
+        heardNanos = loop.steadyNanos();
+        return true;
     }
 
     public void tick() {

@@ -23,6 +23,9 @@ import java.util.zip.CRC32C;
 
 /** The size and SHA-256 of the file with one kernel's rows. That is a series of parts, each after its length and checksum. */
 public record KernelFile(long bytes, long rows, String digest) {
+    /** In a manifest, for a kernel that has no file. */
+    static final KernelFile NONE = new KernelFile(0, 0, "");
+
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** One sync of gigabytes would hold up the commits of any node that shares the disk. */

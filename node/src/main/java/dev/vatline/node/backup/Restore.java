@@ -23,7 +23,16 @@ public record Restore(Path folder, Manifest manifest) {
 
     /** Reads only the manifest. */
     public static Restore open(Path folder) {
-        Path file = folder.resolve(BackupFolder.MANIFEST);
+        if (isStoppedCopy(folder)) {
+            throw new BackupException(
+                    folder + " has only what was left of a kernel that had lost history. It can be exported, but not restored");
+        }
+        return openToList(folder);
+    }
+
+    /** As {@link #open}, but it also takes a {@link StoppedCopy}, which must only be {@linkplain #list listed}. */
+    public static Restore openToList(Path folder) {
+        Path file = folder.resolve(isStoppedCopy(folder) ? BackupFolder.STOPPED_MANIFEST : BackupFolder.MANIFEST);
         try {
             if (Files.size(file) > MAX_MANIFEST_BYTES) {
                 throw new BackupException(file + " is too large to be the manifest of a Vatline backup");
@@ -79,7 +88,11 @@ public record Restore(Path folder, Manifest manifest) {
     /** Tells of all that programs had saved and sent. None of it can be trusted until this has returned. */
     public void list(CutReader.Listener listener) {
         CutReader reader = new CutReader(listener);
+        boolean isCut = !isStoppedCopy(folder);
         for (int kernel : allKernels()) {
+            if (!isCut && manifest.kernels().get(kernel).equals(KernelFile.NONE)) {
+                continue;
+            }
             Rows first = new SurveyReader.Copied();
             read(
                     kernel,
@@ -91,10 +104,14 @@ public record Restore(Path folder, Manifest manifest) {
                     _ -> {});
             read(kernel, reader.start(kernel, first), _ -> {});
         }
-        if (!reader.finish()) {
+        if (!reader.finish() && isCut) {
             throw new BackupException("a vat was between two kernels at this backup's cut. The backup can be restored,"
                     + " but not exported: take another");
         }
+    }
+
+    private static boolean isStoppedCopy(Path folder) {
+        return Files.exists(folder.resolve(BackupFolder.STOPPED_MANIFEST));
     }
 
     private void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {

@@ -80,7 +80,7 @@ final class Snapshot {
                 .charter();
     }
 
-    private static AdminReply.Reports status(AdminClient admin, Backup.Waiter waiter) {
+    static AdminReply.Reports status(AdminClient admin, Backup.Waiter waiter) {
         return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
     }
 

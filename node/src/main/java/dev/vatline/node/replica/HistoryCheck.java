@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
@@ -36,10 +37,10 @@ final class HistoryCheck {
      */
     private record Loss(String evidence, boolean isSeenByPeer, int term) {
         String describe() {
-            return "it has lost history, so its disks are old or empty (" + evidence
+            return "it " + ReplicaReport.LOST_HISTORY + ", so its disks are old or empty (" + evidence
                     + "). Stop its nodes and restore their latest data folders. If there are none, "
                     + (isSeenByPeer
-                            ? "restore a backup, or give it up with `vatline abandon`"
+                            ? "restore a backup, or save what is left with `vatline backup --stopped-kernel` and give it up with `vatline abandon`"
                             : "an override goes on without what is lost");
         }
     }

@@ -128,6 +128,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         return driver;
     }
 
+    /** Null unless it leads a kernel that has lost history. */
+    public @Nullable Leadership stoppedLeadership() {
+        return driver == null && report().refusesForLostHistory() ? leadership : null;
+    }
+
     public @Nullable MapLeader mapLeader() {
         return mapLeader;
     }

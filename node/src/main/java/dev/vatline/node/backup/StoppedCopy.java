@@ -1,0 +1,76 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.charter.Charter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Writes what is left of one kernel that has lost history to a folder. It is no part of any consistent cut, so it can be
+ * exported and never restored. It blocks.
+ */
+public final class StoppedCopy {
+    private record Holder(int node, int term) {}
+
+    private StoppedCopy() {}
+
+    /**
+     * Returns once the copy is complete and synced.
+     *
+     * @param random a number that no backup has had
+     * @throws BackupException and then nothing is left in the folder
+     */
+    public static Manifest take(
+            AdminClient admin, Backup.Waiter waiter, int kernel, Path path, long random, Instant now) {
+        BackupFolder folder = BackupFolder.create(path);
+        long id = new SplittableRandom(random).nextLong(Capture.NONE + 1, Long.MAX_VALUE);
+        try {
+            AdminReply.Reports reports = Snapshot.status(admin, waiter);
+            Charter charter = Snapshot.charter(admin, waiter);
+            Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports.nodes())));
+            KernelFile file = copy(source, waiter, folder);
+            List<KernelFile> files = charter.map().kernels().stream()
+                    .map(seat -> seat.kernel() == kernel ? file : KernelFile.NONE)
+                    .toList();
+            Manifest manifest = new Manifest(id, now, charter, files);
+            folder.complete(BackupFolder.STOPPED_MANIFEST, manifest);
+            return manifest;
+        } catch (BackupException e) {
+            folder.discard();
+            throw new BackupException("no copy was made: " + e.getMessage());
+        }
+    }
+
+    private static int leaderOf(int kernel, List<NodeReport> nodes) {
+        return nodes.stream()
+                .flatMap(node -> node.replicas().stream()
+                        .filter(replica -> replica.group() == kernel && replica.refusesForLostHistory())
+                        .map(replica -> new Holder(node.node(), replica.term())))
+                .max(Comparator.comparingInt(Holder::term))
+                .orElseThrow(() -> new BackupException(
+                        "kernel " + kernel + " has no leader that has lost history; see `vatline status`"))
+                .node();
+    }
+
+    private static KernelFile copy(Source source, Backup.Waiter waiter, BackupFolder folder) {
+        try {
+            source.expect(waiter.await(source.ask(Step.OPEN_STOPPED)), AdminReply.Done.class);
+            KernelFile.Writer writer = folder.write(source.kernel);
+            while (true) {
+                AdminReply.Part part = source.expect(waiter.await(source.ask(Step.READ)), AdminReply.Part.class);
+                if (part.rows().isEmpty()) {
+                    return writer.finish();
+                }
+                writer.add(part);
+            }
+        } finally {
+            waiter.await(source.end());
+        }
+    }
+}
