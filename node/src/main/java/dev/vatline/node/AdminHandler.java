@@ -1,9 +1,9 @@
 package dev.vatline.node;
 
-import dev.vatline.log.Leadership;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.log.Leadership;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;

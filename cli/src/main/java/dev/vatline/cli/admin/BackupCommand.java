@@ -1,11 +1,10 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.node.backup.StoppedCopy;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Manifest;
+import dev.vatline.node.backup.StoppedCopy;
 import dev.vatline.node.diagnosis.Words;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,7 +40,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--stopped-kernel",
             paramLabel = "N",
-            description = "Copy only what is left of this kernel, which has lost history. That can be exported, but not restored.")
+            description =
+                    "Copy only what is left of this kernel, which has lost history. That can be exported, but not restored.")
     private @Nullable Integer stoppedKernel;
 
     @Mixin

@@ -1,9 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.simulator.machine.SimulatedDisk.Image;
-import dev.vatline.simulator.SimulatedNode;
-import dev.vatline.node.backup.Restore;
-import dev.vatline.node.backup.StoppedCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +11,11 @@ import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.backup.StoppedCopy;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.values.directory.Move;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,7 +184,8 @@ class ExportTest {
     @Test
     void whatIsLeftOfAKernelThatHasLostHistoryCanBeExportedButNotRestored() throws Exception {
         World world = World.plan().regions("east", "west").start();
-        Client client = world.clientProcess("payer", "east", options -> options.onKernel(0)).client();
+        Client client = world.clientProcess("payer", "east", options -> options.onKernel(0))
+                .client();
         List<Purse> purses = open(world, client);
         client.await(purses.get(3).pay(1, purses.get(0), "kept"));
         world.settle();
@@ -209,7 +210,8 @@ class ExportTest {
 
     private Path copyStopped(World world, String name) {
         Path copy = folder.resolve(name);
-        StoppedCopy.take(world.operator("east"), world::await, 3, copy, world.random().nextLong(), world.now());
+        StoppedCopy.take(
+                world.operator("east"), world::await, 3, copy, world.random().nextLong(), world.now());
         return copy;
     }
 

@@ -1,8 +1,8 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.log.Leadership;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.host.GraphScan;
+import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;

@@ -25,7 +25,8 @@ public record Restore(Path folder, Manifest manifest) {
     public static Restore open(Path folder) {
         if (isStoppedCopy(folder)) {
             throw new BackupException(
-                    folder + " has only what was left of a kernel that had lost history. It can be exported, but not restored");
+                    folder
+                            + " has only what was left of a kernel that had lost history. It can be exported, but not restored");
         }
         return openToList(folder);
     }

@@ -1,7 +1,7 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.file.SpareFolder;
 import dev.vatline.node.file.SavedFile;
+import dev.vatline.node.file.SpareFolder;
 import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.file.Spares;
 import dev.vatline.node.peer.Progress;
@@ -24,9 +24,11 @@ public final class KernelPasts {
     private static final long PATIENCE_MILLIS = 1_500;
 
     /** Why a node that is {@linkplain #isUnwitnessed unwitnessed} founds no cluster. */
-    public static final String UNWITNESSED = "its data folder is empty and it cannot write its spares, so it cannot tell a"
-            + " first start from a volume that is not mounted. If the cluster has run before, put its real folders back. If"
-            + " it is new, set " + SpareFolder.VARIABLE + " to a lasting folder that the node may write to, and start it again";
+    public static final String UNWITNESSED =
+            "its data folder is empty and it cannot write its spares, so it cannot tell a"
+                    + " first start from a volume that is not mounted. If the cluster has run before, put its real folders back. If"
+                    + " it is new, set " + SpareFolder.VARIABLE
+                    + " to a lasting folder that the node may write to, and start it again";
 
     private static final String FILE = "begun";
 

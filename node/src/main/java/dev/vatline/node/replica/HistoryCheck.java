@@ -1,6 +1,5 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
@@ -8,6 +7,7 @@ import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.peer.Progress;
 import org.jspecify.annotations.Nullable;

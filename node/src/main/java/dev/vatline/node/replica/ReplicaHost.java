@@ -1,6 +1,5 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.node.map.KernelPasts;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.MergeProgress;
@@ -18,6 +17,7 @@ import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.node;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -19,6 +18,7 @@ import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -186,7 +186,9 @@ class OverriddenPastTest {
         Cut cut = world.network()
                 .partition(
                         List.of(lagging.host()),
-                        world.hosts().stream().filter(host -> host != lagging.host()).toList());
+                        world.hosts().stream()
+                                .filter(host -> host != lagging.host())
+                                .toList());
         try (Client client = client()) {
             client.await(client.lookup("aide", Scribe.class).dictate("before"));
         }

@@ -10,6 +10,7 @@ import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes run under one node's name, as when a machine is rebuilt while the old one is only thought to be dead. */
 class TwinsTest {
@@ -57,6 +58,38 @@ class TwinsTest {
         assertThat(world.runUntil(() -> !first.isUp(), A_WHILE)).isTrue();
         halves.mend();
         traffic.finish();
+    }
+
+    @Test
+    void aLateHelloOfADeadProcessDoesNotEndItsSuccessor() {
+        assertOutlivesALateHello(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail("a hello with a later clock, while the holder has no connection, looks like any restart")
+    void norDoesItIfTheDeadOnesClockWasAhead() {
+        assertOutlivesALateHello(Duration.ofMinutes(1));
+    }
+
+    /** The hello is seconds on its way, and the successor is paused and has lost its connections when it comes. */
+    private void assertOutlivesALateHello(Duration clockError) {
+        Host peer = world.node("east-1").host();
+        first.crash();
+        first.setClockError(clockError);
+        world.network().setDelay(first.host(), peer, Duration.ofSeconds(5));
+        first.restart();
+        world.run(Duration.ofMillis(200));
+        first.crash();
+        world.network().setDelay(first.host(), peer, Duration.ofMillis(1));
+        first.setClockError(Duration.ZERO);
+        first.restart();
+        world.run(Duration.ofSeconds(3));
+        first.pause();
+        world.network().reset(first.host(), peer);
+        world.run(A_WHILE.multipliedBy(3));
+        first.resume();
+
+        assertThat(world.runUntil(() -> !first.isUp(), A_WHILE)).as("it exits").isFalse();
     }
 
     private SimulatedNode replaceTheFirst() {

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.saved;
 
-import dev.vatline.simulator.MemorySpares;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -27,6 +26,7 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.simulator.MemorySpares;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Delays;
