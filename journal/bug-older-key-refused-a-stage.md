@@ -6,8 +6,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cause.** The saved fingerprint counted the stage's decision, which is [now left out](bug-stage-timing-refused-a-retry.md).
 
-**Fix.** A request that leaves out a decision carries an empty group, which adds nothing to its sum. An older key takes a request with groups for a retry.
+**Fix, undone.** An older key took any such request for a retry, which [answered other requests wrongly](bug-older-key-answers-another-request.md). That was worse, since it met the release's keys, and only unreleased builds saved the keys that it helped.
 
-**Cost.** While an older key lasts, it [does not notice](bug-older-key-answers-another-request.md) that such a request is another one. It still refuses a retry whose stage had completed in the first attempt and has not in this one.
-
-**Test.** `SavedReplicasTest.anOlderKeyDoesNotRefuse*`.
+**Test.** `SavedKeysTest.aCompletedStage*` shows that the release's keys answer such a retry.

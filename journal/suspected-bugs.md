@@ -11,7 +11,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Moves | One rule rests on argument alone: copying again after another vat's cut in the same batch. |
 | Class path | A record that replaces another in the same form is read unconverted, and a changed initializer reaches sleeping objects. In an object that a release saved, a table that took a field's place under another name starts empty. |
 | Upgrades | The check may miss a field that a release removed and then added again. |
-| Sessions | An older process whose first attach went unanswered may take a named session back from a newer one. |
 | Timers | After `retire`, an alarm may be withdrawn twice if the heir's time is behind, so that the table's count is too low. |
 | Programs | A change of `--reach` whose shard is lost may leave kernels with different reach. |
 | `status` | It does not say when the map has a leader that cannot commit, or how to recover the map when the first of two regions is gone. |

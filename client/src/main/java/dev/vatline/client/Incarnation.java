@@ -52,6 +52,7 @@ final class Incarnation implements Line.Owner {
     private final Ticker ticker;
     private String name = "";
     private long incarnation;
+    private long openedMillis;
 
     /** Whether a kernel may have started the session, though no answer has said so yet. */
     private boolean mayExist;
@@ -85,6 +86,11 @@ final class Incarnation implements Line.Owner {
         if (!ended.isDone()) {
             environment.loop().execute(() -> guard(task));
         }
+    }
+
+    /** A lasting session's age counts from before the search for its kernel. */
+    void noteOpened() {
+        openedMillis = environment.loop().steadyMillis();
     }
 
     void start() {
@@ -161,8 +167,13 @@ final class Incarnation implements Line.Owner {
         attached = false;
         mayExist = true;
         previews.connectionOpened();
-        line.send(List.of(
-                new FromClient.Attach(name, options.session() != null, incarnation, resuming, receipts.seen())));
+        line.send(List.of(new FromClient.Attach(
+                name,
+                options.session() != null,
+                incarnation,
+                resuming,
+                receipts.seen(),
+                environment.loop().steadyMillis() - openedMillis)));
     }
 
     @Override
@@ -298,6 +309,7 @@ final class Incarnation implements Line.Owner {
         Incarnation former = new Incarnation(options.onKernel(route.kernel()), environment);
         former.name = name;
         former.incarnation = incarnation;
+        former.openedMillis = openedMillis;
         former.mayExist = true;
         former.route.learn(route.map());
         former.line.dial();

@@ -54,6 +54,7 @@ final class Lifecycle {
         });
         var _ = gone.thenRun(environment.threads()::shutDown);
         String name = options.session();
+        session.onLoop(session::noteOpened);
         session.onLoop(name == null ? session::start : () -> findSession(name));
     }
 

@@ -185,7 +185,7 @@ class FormatsTest {
                 new Act.Publish("label", OBJECT),
                 new Act.AwaitRoom(OBJECT, PROMISE));
         List<FromClient> messages = List.of(
-                new FromClient.Attach("session", true, -3, false, 4),
+                new FromClient.Attach("session", true, -3, false, 4, 5),
                 new FromClient.Request(
                         5,
                         acts,

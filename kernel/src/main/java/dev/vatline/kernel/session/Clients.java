@@ -29,6 +29,9 @@ public final class Clients {
     /** The memory that a packet's acts may take, beside their values. */
     private static final int ACTS_BYTES = 16 << 20;
 
+    /** Of two processes that begin to open a session within this time, either may count as the newer. */
+    private static final long TIE_MILLIS = 1000;
+
     private static final ToClient.Ended TAKEN_OVER =
             new ToClient.Ended(Cause.TAKEN_OVER, "another process has taken the session over");
 
@@ -188,6 +191,11 @@ public final class Clients {
             dismiss(attachment, new ToClient.Displaced());
             return;
         }
+        long openedMillis = store.timeMillis() - Math.clamp(attach.ageMillis(), 0, store.timeMillis());
+        if (!returns && isHeldByALaterProcess(session, openedMillis)) {
+            dismiss(attachment, TAKEN_OVER);
+            return;
+        }
         if (earlier != null && returns) {
             dismiss(earlier, new ToClient.Displaced());
         } else if (earlier != null) {
@@ -197,11 +205,19 @@ public final class Clients {
             events.acknowledge(session, attach.eventsSeen());
         } else {
             sessions.begin(session, attach.incarnation());
+            session.openedMillis = openedMillis;
         }
         attachment.session = session.id;
         attachment.eventsSent = session.events.head();
         sessions.connect(session, attachment);
         events.noteNews(session.id);
+    }
+
+    /** A time to come says nothing: it is from a kernel that was ahead of this one, and has been merged into it. */
+    private boolean isHeldByALaterProcess(Session session, long openedMillis) {
+        return session.hasIncarnation
+                && session.openedMillis <= store.timeMillis()
+                && session.openedMillis > openedMillis + TIE_MILLIS;
     }
 
     private void turnAway(Attachment attachment, FromClient.Attach attach, @Nullable Session session) {

@@ -24,6 +24,9 @@ public final class Session {
     long incarnation;
     long savedRequest;
 
+    /** When this incarnation's process began to open the session, or 0 if that was not saved. */
+    long openedMillis;
+
     /** The first serial of the lease in use, and of the next. */
     long lease;
 
@@ -124,7 +127,8 @@ public final class Session {
             out.number(unclaimedObjects)
                     .number(passedOverCalls)
                     .name(goBackFrom)
-                    .name(lastGivenEarlier);
+                    .name(lastGivenEarlier)
+                    .number(openedMillis);
         }
     }
 
@@ -154,6 +158,7 @@ public final class Session {
             session.passedOverCalls = in.number();
             session.goBackFrom = in.name();
             session.lastGivenEarlier = in.remaining() > 0 ? in.name() : Names.NONE;
+            session.openedMillis = in.remaining() > 0 ? in.number() : 0;
         }
         return session;
     }

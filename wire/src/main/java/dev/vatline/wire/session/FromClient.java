@@ -24,9 +24,15 @@ public sealed interface FromClient {
      * @param resume false until this incarnation has heard {@link ToClient.Attached}. Without it, the process takes
      *     the session over. With it, a session that has expired or been taken over is {@link ToClient.Ended}.
      * @param eventsSeen the number of the last event that this incarnation has handled
+     * @param ageMillis how long ago the process began to open the session, so that a slow start cannot take it from a later one
      */
-    record Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen)
-            implements FromClient {}
+    record Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen, long ageMillis)
+            implements FromClient {
+        /** For a process that has only just begun. */
+        public Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen) {
+            this(session, lasting, incarnation, resume, eventsSeen, 0);
+        }
+    }
 
     /**
      * One turn of the client. An incarnation numbers them from one, and sends again those that were not yet saved. Its
@@ -89,7 +95,8 @@ public sealed interface FromClient {
                         .flag(attach.lasting)
                         .number(attach.incarnation)
                         .flag(attach.resume)
-                        .number(attach.eventsSeen);
+                        .number(attach.eventsSeen)
+                        .number(attach.ageMillis);
             case Request request ->
                 out.tag(1)
                         .number(request.sequence)
@@ -108,7 +115,7 @@ public sealed interface FromClient {
         quota.takeMessage();
         int tag = in.tag();
         return switch (tag) {
-            case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number());
+            case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number(), in.number());
             case 1 ->
                 new Request(
                         in.number(),

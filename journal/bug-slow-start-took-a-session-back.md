@@ -1,0 +1,14 @@
+# An older process took a named session from a newer one
+
+**How it showed.** A process was cut off while it connected. Its replacement started five seconds later and got the session. When the cut healed, the first took it over, and the replacement was ended.
+
+Found by: a model that read the code. The simulator then showed it.
+
+**Cause.** The kernel took the process that attached last for the newest.
+
+**Fix.** Each attach says how long ago its process began to connect, by that process's steady clock. The session saves that moment, and turns away a process that began over a second before it.
+Keeping it only in the leader's memory was tried first, and let the older process win by reaching a new leader first.
+
+**Cost.** The clients' protocol changes, and a session's row gains a number. While a kernel's time runs at half speed, a process that waited longer to connect than the time between the two starts can be taken for the older. Its `connect` fails, and the next succeeds.
+
+**Test.** `TakeOverTest`.
