@@ -133,8 +133,8 @@ public sealed interface Fact {
     /** The kernel that a vat has moved to. Its birth kernel always knows. */
     record Whereabouts(int kernel) implements Fact {}
 
-    /** A move from this kernel. */
-    record Leaving(VatMove move) implements Fact {}
+    /** A move from this kernel. Once its vat has stopped here, what the vat has may be in neither kernel for a while. */
+    record Leaving(VatMove move, boolean hasStopped) implements Fact {}
 
     /** A vat or a client's session. */
     record Hosted(

@@ -62,7 +62,10 @@ record VatFacts(
             }
             case SAVED_SIZES ->
                 List.of(new Fact.Sizes(key.major(), SavedSizes.describe(in, store.savedSizes.isComplete())));
-            case LEAVING_VATS -> List.of(new Fact.Leaving(MoveOut.read(in).describe(store.kernel())));
+            case LEAVING_VATS -> {
+                MoveOut move = MoveOut.read(in);
+                yield List.of(new Fact.Leaving(move.describe(store.kernel()), !move.canBeGivenUp()));
+            }
             case SESSIONS -> List.of(attendance(Session.read(in)));
             case STATES -> List.of(new Fact.Saved(key.minor(), new byte[0], Excerpt.of(Value.read(in), valueBytes)));
             case OBJECT_ROWS ->
@@ -100,7 +103,13 @@ record VatFacts(
                         ? List.of(new Fact.Failed(row.failure(), failures.canRetry(row)))
                         : List.of();
             }
-            case PARKED_TURNS -> List.of(new Fact.Parked(parking.describe(key.minor(), ParkedTurns.Row.read(in))));
+            case PARKED_TURNS -> {
+                // Those of a vat that moves arrive before it does.
+                ParkedTurns.Row row = ParkedTurns.Row.read(in);
+                yield store.tableOf(Space.VATS).peek(row.vat, 0) == null
+                        ? List.of()
+                        : List.of(new Fact.Parked(parking.describe(key.minor(), row)));
+            }
             case STALLS -> {
                 Parking.Stall stall = Parking.Stall.read(in);
                 long[] via = parking.via(key.minor(), stall.calls.head());

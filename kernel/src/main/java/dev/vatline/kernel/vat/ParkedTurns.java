@@ -28,7 +28,7 @@ public final class ParkedTurns {
 
     /** One parked turn. */
     public static final class Row {
-        final long vat;
+        public final long vat;
         final long object;
         final boolean isCall;
         final long timeMillis;

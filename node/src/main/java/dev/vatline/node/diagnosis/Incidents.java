@@ -13,8 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public record Incidents(
         Space space,
         @Nullable String vat,
         @Nullable String type) {
+    private static final int MOST_READINGS = 5;
     private static final Comparator<Incident> OLDEST_FIRST =
             Comparator.comparingLong(Incident::timeMillis).thenComparingLong(it -> Incident.parse(it.id()));
 
@@ -38,36 +40,30 @@ public record Incidents(
 
     public Listing list(int limit) {
         PriorityQueue<Incident> kept = new PriorityQueue<>(OLDEST_FIRST.reversed());
-        long[] total = {0};
-        forEach((_, incident) -> {
-            kept.add(incident);
-            if (++total[0] > limit) {
-                kept.remove();
-            }
-        });
-        return new Listing(kept.stream().sorted(OLDEST_FIRST).toList(), total[0]);
+        long total = locate(incident -> {
+                    kept.add(incident);
+                    if (kept.size() > limit) {
+                        kept.remove();
+                    }
+                })
+                .size();
+        return new Listing(kept.stream().sorted(OLDEST_FIRST).toList(), total);
     }
 
     /** Deals with all that there are now, oldest first in each kernel, so one that fails again is not retried twice. */
     public long decideAll(Decide.Action action, String reason) {
         // Ids do not give the order of a moved vat's incidents.
-        record Found(int kernel, long timeMillis, long id) {}
+        record Found(long timeMillis, long id) {}
         List<Found> found = new ArrayList<>();
-        Map<Long, Integer> moved = new HashMap<>();
-        forEach((kernel, incident) -> {
-            long id = Incident.parse(incident.id());
+        Map<Long, Integer> kernels = locate(incident -> {
             if (action != Decide.Action.RETRY || incident.canRetry()) {
-                found.add(new Found(kernel, incident.timeMillis(), id));
-                if (kernel != Names.maker(id)) {
-                    moved.put(id, kernel);
-                }
+                found.add(new Found(incident.timeMillis(), Incident.parse(incident.id())));
             }
         });
-        found.sort(Comparator.comparingInt(Found::kernel)
+        found.sort(Comparator.comparing((Found it) -> kernels.get(it.id))
                 .thenComparingLong(Found::timeMillis)
                 .thenComparingLong(Found::id));
-        long[] ids = found.stream().mapToLong(Found::id).toArray();
-        return decide(action, ids, id -> moved.getOrDefault(id, Names.maker(id)), reason);
+        return follow(action, found.stream().mapToLong(Found::id).toArray(), kernels, reason);
     }
 
     /**
@@ -76,19 +72,29 @@ public record Incidents(
      */
     public long decide(Decide.Action action, long[] ids, String reason) {
         Map<Long, Integer> kernels = new HashMap<>();
-        return decide(action, ids, id -> kernels.computeIfAbsent(id, this::kernelOf), reason);
+        for (long id : ids) {
+            if (probe.row(Names.maker(id), space, 0, id, Fact.class) != null || probe.isSilent(Names.maker(id))) {
+                kernels.put(id, probe.serving(Names.maker(id)));
+            } else {
+                // An id names the kernel that gave it out, but an incident moves with its vat.
+                kernels.putAll(locateAll());
+                break;
+            }
+        }
+        return follow(action, ids, kernels, reason);
     }
 
-    /** An id names the kernel that gave it out, but an incident moves with its vat. */
-    private int kernelOf(long id) {
-        int[] found = {Names.maker(id)};
-        if (probe.row(found[0], space, 0, id, Fact.class) == null && !probe.isSilent(found[0])) {
-            probe.sweep(probe.kernels(), Query.of(Range.row(space, 0, id)), (kernel, _) -> {
-                found[0] = kernel;
-                return false;
-            });
+    /** Deals with each where it was seen, and then with those that have moved with their vats since. */
+    private long follow(Decide.Action action, long[] ids, Map<Long, Integer> seen, String reason) {
+        long count = decide(action, ids, id -> seen.getOrDefault(id, Names.maker(id)), reason);
+        if (count == ids.length) {
+            return count;
         }
-        return found[0];
+        Map<Long, Integer> now = locateAll();
+        long[] moved = Arrays.stream(ids)
+                .filter(id -> now.containsKey(id) && !Objects.equals(now.get(id), seen.get(id)))
+                .toArray();
+        return moved.length == 0 ? count : count + follow(action, moved, now, reason);
     }
 
     private long decide(Decide.Action action, long[] ids, LongToIntFunction kernelOf, String reason) {
@@ -110,13 +116,41 @@ public record Incidents(
         return count;
     }
 
-    private void forEach(BiConsumer<Integer, Incident> action) {
+    private Map<Long, Integer> locateAll() {
+        return new Incidents(probe, space, null, null).locate(_ -> {});
+    }
+
+    /**
+     * Visits each once, and returns the kernels where they were last seen, by their ids. Kernels are read at different
+     * moments, so one reading misses a vat that is moving. The next begins when every such vat has arrived. One that sees a
+     * vat in a new kernel may have caught only some of its incidents there, which would upset their order.
+     */
+    private Map<Long, Integer> locate(Consumer<Incident> visitor) {
+        Map<Long, Integer> kernels = new HashMap<>();
+        read(kernels, visitor);
+        boolean hasAnyMoved = true;
+        for (int reading = 1; hasAnyMoved && reading < MOST_READINGS; reading++) {
+            probe.awaitArrivals();
+            hasAnyMoved = read(kernels, visitor);
+        }
+        return kernels;
+    }
+
+    /** Returns whether any was in another kernel before. */
+    private boolean read(Map<Long, Integer> kernels, Consumer<Incident> visitor) {
+        boolean[] hasAnyMoved = {false};
         probe.sweep(probe.kernels(), Query.of(Range.all(space)), (kernel, fact) -> {
             Incident incident = Incident.of(fact);
             if ((vat == null || vat.equals(incident.vat())) && (type == null || type.equals(incident.type()))) {
-                action.accept(kernel, incident);
+                Integer before = kernels.put(Incident.parse(incident.id()), kernel);
+                if (before == null) {
+                    visitor.accept(incident);
+                } else {
+                    hasAnyMoved[0] |= !before.equals(kernel);
+                }
             }
             return true;
         });
+        return hasAnyMoved[0];
     }
 }

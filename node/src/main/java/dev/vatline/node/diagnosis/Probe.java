@@ -1,6 +1,7 @@
 package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
@@ -43,6 +44,7 @@ public final class Probe {
     }
 
     private static final int AT_ONCE = 128;
+    private static final long ARRIVAL_PATIENCE_MILLIS = 10_000;
 
     private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}
 
@@ -100,6 +102,16 @@ public final class Probe {
         return homes.getOrDefault(vat, Names.maker(vat));
     }
 
+    /** The vat has just been seen there, which its birth kernel may not know yet. */
+    void noteHome(long vat, int kernel) {
+        homes.put(vat, kernel);
+    }
+
+    /** If it has, the kernel may have deleted some of its rows before they were read. */
+    boolean hasLeft(long vat, int kernel) {
+        return row(kernel, Space.VATS, vat, 0, Fact.class) == null && !isSilent(kernel);
+    }
+
     /** A vat that has not moved costs one question. */
     Fact.@Nullable Hosted vat(long id) {
         Query either = Query.of(Range.row(Space.VATS, id, 0), Range.row(Space.WHEREABOUTS, id, 0));
@@ -119,6 +131,32 @@ public final class Probe {
 
     boolean isSilent(int kernel) {
         return silent.contains(kernel);
+    }
+
+    /** Waits until each vat that is between two kernels now has arrived. A target that takes too long counts as silent. */
+    void awaitArrivals() {
+        List<VatMove> moves = new ArrayList<>();
+        sweep(kernels(), Query.of(Range.all(Space.LEAVING_VATS)), (_, fact) -> {
+            if (fact instanceof Fact.Leaving(VatMove move, boolean hasStopped) && hasStopped) {
+                moves.add(move);
+            }
+            return true;
+        });
+        moves.forEach(this::awaitArrival);
+    }
+
+    private void awaitArrival(VatMove move) {
+        int source = serving(move.source());
+        int target = serving(move.target());
+        long sinceMillis = clocks.getOrDefault(source, 0L);
+        while (!reports.map().isAbandoned(target)
+                && row(target, Space.VATS, move.vat(), 0, Fact.class) == null
+                && !isSilent(target)
+                && row(source, Space.LEAVING_VATS, move.vat(), 0, Fact.class) != null) {
+            if (ageMillis(source, sinceMillis) > ARRIVAL_PATIENCE_MILLIS) {
+                silent.add(target);
+            }
+        }
     }
 
     /** A kernel and where it runs, such as {@code kernel 3 (us-1)}. */

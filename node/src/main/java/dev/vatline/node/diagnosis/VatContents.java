@@ -38,6 +38,7 @@ public record VatContents(
 
     static final int VALUE_BYTES = 16 << 10;
     private static final int LISTED_TABLE_ROWS = 5;
+    private static final int MOST_ATTEMPTS = 3;
 
     /** Some of a list. {@code next} is the name that the rest starts at, or null if there is no more. */
     public record Part<T>(List<T> items, @Nullable String next) {}
@@ -93,9 +94,25 @@ public record VatContents(
         if (selection.limit < 1 || selection.limit > MOST) {
             throw new IllegalArgumentException("the limit must be from 1 to " + MOST);
         }
-        Fact.Hosted found = find(probe, vat);
+        for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+            Fact.Hosted found = find(probe, vat);
+            int kernel = probe.kernelOf(found.id());
+            try {
+                VatContents contents = of(probe, found, kernel, selection);
+                if (!probe.hasLeft(found.id(), kernel)) {
+                    return contents;
+                }
+            } catch (NoSuchElementException missing) {
+                if (!probe.hasLeft(found.id(), kernel)) {
+                    throw missing;
+                }
+            }
+        }
+        throw new IllegalStateException("it is moving, so ask again");
+    }
+
+    private static VatContents of(Probe probe, Fact.Hosted found, int kernel, Selection selection) {
         long id = found.id();
-        int kernel = probe.kernelOf(id);
         List<Range> mail = List.of(Range.under(Space.OPEN_CALLS, id), Range.under(Space.INBOXES, id));
         VatContents contents = new VatContents(
                 found.name(),
@@ -130,12 +147,19 @@ public record VatContents(
 
     static Fact.Hosted find(Probe probe, String name) {
         List<Fact.Hosted> found = new ArrayList<>();
-        probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(name), (_, fact) -> {
-            if (fact instanceof Fact.Hosted vat && vat.name().equals(name) && !vat.isEnding()) {
-                found.addFirst(vat);
-            }
-            return found.isEmpty() || found.getFirst().isSession();
-        });
+        Runnable search = () ->
+                probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(name), (kernel, fact) -> {
+                    if (fact instanceof Fact.Hosted vat && vat.name().equals(name) && !vat.isEnding()) {
+                        found.addFirst(vat);
+                        probe.noteHome(vat.id(), kernel);
+                    }
+                    return found.isEmpty() || found.getFirst().isSession();
+                });
+        search.run();
+        if (found.isEmpty()) {
+            probe.awaitArrivals();
+            search.run();
+        }
         if (found.isEmpty() && name.matches("#\\d+\\.\\d+")) {
             Optional.ofNullable(new Locator(probe).vat(Words.name(name, Names.Kind.RECORD)))
                     .ifPresent(found::add);

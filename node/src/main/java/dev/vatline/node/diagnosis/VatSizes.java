@@ -111,18 +111,23 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
     public static VatSizes list(Probe probe, String prefix, Order order, int limit, Counting counting) {
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
-        probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
-            if (fact instanceof Fact.Hosted vat && !Names.isSystemVat(vat.id())) {
-                Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
-                own.vat = vat;
-                own.kernel = kernel;
-                kernels.add(kernel);
-            }
-            if (sums.size() > MOST_VATS) {
-                throw new IllegalStateException("there are over " + MOST_VATS + " vats: give a prefix");
-            }
-            return true;
-        });
+        Runnable search = () ->
+                probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
+                    if (fact instanceof Fact.Hosted vat && !Names.isSystemVat(vat.id())) {
+                        Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
+                        own.vat = own.vat == null || own.kernel != kernel ? vat : own.vat;
+                        own.kernel = kernel;
+                        kernels.add(kernel);
+                    }
+                    if (sums.size() > MOST_VATS) {
+                        throw new IllegalStateException("there are over " + MOST_VATS + " vats: give a prefix");
+                    }
+                    return true;
+                });
+        // The first search misses a vat that is between two kernels.
+        search.run();
+        probe.awaitArrivals();
+        search.run();
         probe.sweep(
                 kernels,
                 Query.of(
