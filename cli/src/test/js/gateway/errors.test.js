@@ -58,3 +58,22 @@ test("details that a program makes up cannot name a reference, or end the sessio
   assert.deepEqual(Object.keys(error).sort(), ["certainty", "d", "origin", "type"]);
   assert.equal((await failure(play.failWith("{not JSON"))).type, "MadeUp");
 });
+
+test("a failed promise fails the value that holds it, but each other part can be read", async (t) => {
+  const vats = session(t);
+  const play = vats.lookup("play-1").fresh();
+  const outcomes = [play.name(), play.refuse("no funds"), play.name()];
+  await play.put(
+    "page",
+    outcomes.map((outcome, index) => ({ position: index + 1, item: vats.promise(outcome) })),
+  );
+
+  const page = play.get("page");
+
+  assert.match((await failure(play.get("page"))).message, /no funds/);
+  assert.deepEqual(await page[0], { position: 1, item: "play-1" });
+  assert.equal(await page[1].position, 2);
+  assert.match((await failure(page[1].item)).message, /no funds/);
+  assert.deepEqual(await page[2], { position: 3, item: "play-1" });
+  assert.equal(await page[3], null);
+});

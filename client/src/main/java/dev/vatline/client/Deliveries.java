@@ -29,6 +29,7 @@ final class Deliveries {
 
     synchronized void accept(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments) {
         if (stopped) {
+            arguments.forEach(Held::dequeue);
             return;
         }
         Call call = new Call(event, export, arguments);
@@ -43,6 +44,7 @@ final class Deliveries {
     }
 
     private void run(Call call) {
+        call.arguments.forEach(Held::dequeue);
         CompletableFuture<Void> returned = new CompletableFuture<>();
         synchronized (this) {
             if (stopped) {
@@ -52,7 +54,7 @@ final class Deliveries {
         }
         Caller caller = scope.caller();
         Long outer = caller.call;
-        caller.call = call.event.call();
+        caller.call = call.event.id();
         try {
             ExportedObject.Target target = call.export == null ? null : call.export.target;
             if (target != null && target.object() instanceof Relay.Guest guest) {

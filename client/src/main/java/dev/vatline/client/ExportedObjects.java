@@ -3,12 +3,16 @@ package dev.vatline.client;
 import dev.vatline.base.Names;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the client's own objects: by identity, by alias, by the kernel's name and by label. Any thread can use it. */
 final class ExportedObjects {
+    private static final String DERIVED = "\0";
+
     private final Holdings holdings;
     private final IdentityHashMap<Object, ExportedObject> byIdentity = new IdentityHashMap<>();
     private final Map<Long, ExportedObject> byName = new HashMap<>();
@@ -38,21 +42,52 @@ final class ExportedObjects {
         return export.handleOrNew(holdings);
     }
 
-    /** Gives an object its label. If an earlier process used the label, the object takes that one's place. */
-    synchronized ExportedObject publish(String label, ExportedObject.Target target) {
+    /**
+     * Gives an object its label. If an earlier process used the label, the object takes that one's place.
+     *
+     * @return what the kernel must label, with the object's own label first
+     */
+    synchronized SequencedMap<String, ExportedObject> publish(String label, ExportedObject.Target target) {
+        SequencedMap<String, ExportedObject> labelled = new LinkedHashMap<>();
         ExportedObject export = byLabel.get(label);
         if (export == null) {
-            Held held = export(target);
-            export = Objects.requireNonNull(held.export);
-            export.publish(held);
-            byLabel.put(label, export);
+            export = label(label, export(target));
         } else if (export.target == null) {
+            labelled.putAll(takeOverOtherNames(label, target));
             export.target = target;
             byIdentity.put(target.object(), export);
         } else if (byIdentity.get(target.object()) != export) {
             throw new IllegalStateException("this client has already published another object as \"" + label + "\"");
         }
         requireNoWider(export, target);
+        labelled.putFirst(label, export);
+        return labelled;
+    }
+
+    /**
+     * An object that was passed before it took an earlier one's place has a second name in the cluster. That must last too,
+     * so it gets a label that is derived from the first, and which later processes take over along with that.
+     */
+    private Map<String, ExportedObject> takeOverOtherNames(String label, ExportedObject.Target target) {
+        ExportedObject passed = byIdentity.get(target.object());
+        Held handle = passed == null || passed.isPublished() ? null : export(target);
+        Map<String, ExportedObject> others = new LinkedHashMap<>();
+        String next = label + DERIVED + 0;
+        for (ExportedObject other = byLabel.get(next); other != null; other = byLabel.get(next)) {
+            other.target = target;
+            others.put(next, other);
+            next = label + DERIVED + others.size();
+        }
+        if (handle != null) {
+            others.put(next, label(next, handle));
+        }
+        return others;
+    }
+
+    private ExportedObject label(String label, Held held) {
+        ExportedObject export = Objects.requireNonNull(held.export);
+        export.publish(held);
+        byLabel.put(label, export);
         return export;
     }
 

@@ -94,6 +94,7 @@ final class Held implements NameHandle {
     private final Scope scope;
     private final long name;
     private final boolean collectable;
+    private int queuedCalls;
     private volatile @Nullable Outcome outcome;
     private @Nullable CompletableFuture<Void> settled;
 
@@ -119,6 +120,23 @@ final class Held implements NameHandle {
     @Override
     public String show() {
         return shownName == Names.NONE ? "(not sent yet)" : Names.show(shownName);
+    }
+
+    /** Returns false if it was released before, or if a call that has yet to start brings it to the program again. */
+    synchronized boolean markReleased() {
+        boolean isNew = !released && queuedCalls == 0;
+        released |= isNew;
+        return isNew;
+    }
+
+    /** Notes that it is an argument of a call that waits to start, or returns false if it has been released. */
+    synchronized boolean queue() {
+        queuedCalls += released ? 0 : 1;
+        return !released;
+    }
+
+    synchronized void dequeue() {
+        queuedCalls--;
     }
 
     boolean isBound() {

@@ -4,6 +4,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Handles what the kernel says of promises and calls. A value is shown to the program only with the settled promises
@@ -71,7 +72,7 @@ final class Inbox {
             settleFollowing(surplus);
             settle(told, inside, surplus);
         } else if (event instanceof Event.Deliver deliver) {
-            List<Held> inside = acquire(deliver.message().references());
+            List<Held> inside = acquire(deliver.message().references(), Held::queue);
             settleFollowing(surplus);
             ExportedObject export = exports.named(deliver.object());
             deliveries.accept(deliver, export, inside);
@@ -132,18 +133,23 @@ final class Inbox {
         return List.of();
     }
 
-    /** Counts one more copy of each name. */
     private List<Held> acquire(long[] names) {
+        return acquire(names, held -> !held.released);
+    }
+
+    /** Counts one more copy of each name. A handle that cannot be taken, since it has been released, is made anew. */
+    private List<Held> acquire(long[] names, Predicate<Held> take) {
         if (names.length == 0) {
             return List.of();
         }
         List<Held> handles = new ArrayList<>(names.length);
         for (long name : names) {
             Held held = holdings.find(name);
-            if (held == null || held.released) {
+            if (held == null || !take.test(held)) {
                 ExportedObject own = exports.named(name);
                 held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);
                 holdings.bind(held, name, 0, 0);
+                var _ = take.test(held);
             }
             held.claim.times++;
             handles.add(held);

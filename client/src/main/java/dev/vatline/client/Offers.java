@@ -11,6 +11,7 @@ import dev.vatline.values.References;
 import dev.vatline.values.RemoteType;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -44,10 +45,11 @@ final class Offers {
             throw new IllegalArgumentException("publish takes an object of this process, not a reference");
         }
         waits.stall(session.ready);
-        ExportedObject export = scope.exports.publish(label, target(type, object));
-        Held held = export.handleOrNew(scope.holdings);
-        scope.submit(new Draft(scope.caller()).add(new Draft.Offer(held, label)));
-        return References.proxy(held, type);
+        SequencedMap<String, ExportedObject> labelled = scope.exports.publish(label, target(type, object));
+        Draft draft = new Draft(scope.caller());
+        labelled.forEach((each, export) -> draft.add(new Draft.Offer(export.handleOrNew(scope.holdings), each)));
+        scope.submit(draft);
+        return References.proxy(labelled.firstEntry().getValue().handleOrNew(scope.holdings), type);
     }
 
     <T extends @Nullable Object> Deferred<T> newPromise() {
@@ -130,8 +132,7 @@ final class Offers {
             return;
         }
         Held held = scope.own(handle);
-        if (!held.released && (held.export == null || !held.export.isPublished())) {
-            held.released = true;
+        if ((held.export == null || !held.export.isPublished()) && held.markReleased()) {
             scope.intake.submit(new Work.Release(held));
         }
     }

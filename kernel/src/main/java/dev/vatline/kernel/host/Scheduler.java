@@ -199,7 +199,7 @@ public final class Scheduler {
         }
         continuations.take(vat.id, id);
         if (continuation.isCall) {
-            sessions.deliver(vat.id, continuation.asCall());
+            sessions.retry(vat.id, continuation);
         } else {
             sessions.resume(vat.id, continuation);
         }

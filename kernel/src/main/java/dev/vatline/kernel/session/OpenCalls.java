@@ -1,5 +1,7 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Protocol;
@@ -24,6 +26,24 @@ public final class OpenCalls {
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int STEP_CALLS = 16;
 
+    /** @param firstId the id of a retried call's first attempt, or {@link Names#NONE} */
+    private record Row(Call call, long firstId) {
+        long callId(long id) {
+            return firstId == Names.NONE ? id : firstId;
+        }
+
+        void write(Encoder out) {
+            call.writeFields(out);
+            if (firstId != Names.NONE) {
+                out.name(firstId);
+            }
+        }
+
+        static Row read(Decoder in) {
+            return new Row(Call.readFields(in), in.remaining() > 0 ? in.name() : Names.NONE);
+        }
+    }
+
     private final Store store;
     private final Vats vats;
     private final Events events;
@@ -32,7 +52,7 @@ public final class OpenCalls {
     private final Protocol protocol;
 
     /** The first message's copies have been adopted, and its references are mentioned. */
-    private final Table<Call> calls;
+    private final Table<Row> calls;
 
     public OpenCalls(Store store, Vats vats, Events events, Claims claims, Failures failures, Protocol protocol) {
         this.store = store;
@@ -41,13 +61,13 @@ public final class OpenCalls {
         this.claims = claims;
         this.failures = failures;
         this.protocol = protocol;
-        calls = store.table(Space.OPEN_CALLS, Call::writeFields, Call::readFields);
+        calls = store.table(Space.OPEN_CALLS, Row::write, Row::read);
     }
 
-    void add(Session session, Call call) {
+    void add(Session session, Call call, long firstId) {
         // Ids must rise, also after the session's kernel has been merged into one with a lower number.
         long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
-        calls.add(session.id, id, call);
+        calls.add(session.id, id, new Row(call, firstId));
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
         if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls
@@ -94,8 +114,8 @@ public final class OpenCalls {
     }
 
     boolean isDelivered(Session session, long id) {
-        Call call = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
-        return call != null && !wasPassedOver(session, id, call);
+        Row row = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
+        return row != null && !wasPassedOver(session, id, row.call);
     }
 
     boolean awaitsClaim(Session session, Call call) {
@@ -103,10 +123,11 @@ public final class OpenCalls {
     }
 
     void answer(Session session, long id, Outcome answer) {
-        Call call = calls.remove(session.id, id);
-        if (call == null) {
+        Row row = calls.remove(session.id, id);
+        if (row == null) {
             return;
         }
+        Call call = row.call;
         Outcome outcome = id <= session.lastGivenEarlier
                         && answer instanceof Outcome.Failure refusal
                         && refusal.certainty() == Outcome.Certainty.NOT_RUN
@@ -124,7 +145,7 @@ public final class OpenCalls {
         }
         Trace trace = call.context().trace();
         if (!(outcome instanceof Outcome.Failure failure
-                && failures.failAndKeep(vats.edit(session.id), call, failure, trace))) {
+                && failures.failAndKeep(vats.edit(session.id), call, row.callId(id), failure, trace))) {
             protocol.sending.answer(session.id, call, outcome, trace);
         }
         protocol.clists.unmention(session.id, message(call).references());
@@ -132,7 +153,7 @@ public final class OpenCalls {
     }
 
     public void replace(long session, long id, UnaryOperator<Call> change) {
-        calls.replace(session, id, change);
+        calls.replace(session, id, row -> new Row(change.apply(row.call), row.firstId));
     }
 
     /** Fails some of the calls of a session that has ended. Any of them may have run. */
@@ -150,11 +171,11 @@ public final class OpenCalls {
     }
 
     private void takeNext(Session session, long id) {
-        Call call = Objects.requireNonNull(calls.peek(session.id, id));
-        if (claims.isUnclaimed(session, call.target())) {
+        Row row = Objects.requireNonNull(calls.peek(session.id, id));
+        if (claims.isUnclaimed(session, row.call.target())) {
             session.passedOverCalls++;
         } else if (session.hasIncarnation) {
-            deliver(session, id, call);
+            deliver(session, id, row);
         } else {
             answer(session, id, Errors.exporterEnded());
         }
@@ -167,11 +188,11 @@ public final class OpenCalls {
             if (id <= session.lastDelivered && !hasRoom(session)) {
                 return;
             }
-            Call call = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
-            if (call != null && claims.isOwed(session, call.target(), id)) {
-                claims.noteGiven(session, call.target(), id);
+            Row row = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
+            if (row != null && claims.isOwed(session, row.call.target(), id)) {
+                claims.noteGiven(session, row.call.target(), id);
                 session.passedOverCalls--;
-                deliver(session, id, call);
+                deliver(session, id, row);
             }
             session.goBackFrom = id + 1;
         }
@@ -186,12 +207,14 @@ public final class OpenCalls {
                 && (claims.isUnclaimed(session, call.target()) || claims.isOwed(session, call.target(), id));
     }
 
-    private void deliver(Session session, long id, Call call) {
-        Value message = message(call);
+    private void deliver(Session session, long id, Row row) {
+        Value message = message(row.call);
         session.deliveredCalls++;
         session.deliveredBytes += message.sizeBytes();
         events.give(
-                session, message.references(), following -> new Event.Deliver(id, call.target(), message, following));
+                session,
+                message.references(),
+                following -> new Event.Deliver(id, row.call.target(), message, following, row.callId(id)));
     }
 
     private static Value message(Call call) {

@@ -233,7 +233,12 @@ public final class Sessions {
     }
 
     public void deliver(long id, Call call) {
-        openCalls.add(edit(id), call);
+        openCalls.add(edit(id), call, Names.NONE);
+    }
+
+    /** Gives the client a call that failed again, under the same id, since its first attempt may have had an effect. */
+    public void retry(long id, Continuation kept) {
+        openCalls.add(edit(id), kept.asCall(), kept.callId);
     }
 
     /** Whether an open call is for a label that the present process has not published. */

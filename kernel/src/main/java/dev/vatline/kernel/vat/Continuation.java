@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Lineage;
@@ -46,6 +47,9 @@ public final class Continuation {
     @Nullable
     Steps chain;
 
+    /** The id under which a client was given this kept call, or {@link Names#NONE}. */
+    public long callId = Names.NONE;
+
     public Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
         this.object = object;
@@ -89,6 +93,9 @@ public final class Continuation {
         if (chain != null) {
             chain.write(out);
         }
+        if (callId != Names.NONE) {
+            out.name(callId);
+        }
     }
 
     public static Continuation read(Decoder in) {
@@ -100,6 +107,7 @@ public final class Continuation {
         if (in.remaining() > 0) {
             continuation.chain = Steps.read(in);
             continuation.message = continuation.chain.first().value();
+            continuation.callId = in.remaining() > 0 ? in.name() : Names.NONE;
         }
         return continuation;
     }

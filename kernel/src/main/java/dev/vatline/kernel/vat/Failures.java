@@ -149,8 +149,10 @@ public final class Failures {
      * Fails a call whose first turn was undone, and keeps the whole call for a retry. It is listed now if nobody holds its
      * result, and otherwise if the holder lets go without a look. Returns false, having done nothing, if it cannot be kept.
      * A call to a host cannot: by the time of a retry, its token may be revoked, and its name may be another vat's.
+     *
+     * @param callId what a client knows the call by, or {@link Names#NONE} in a vat
      */
-    public boolean failAndKeep(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
+    public boolean failAndKeep(Vat vat, Call call, long callId, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = !reply.equals(Reply.NONE);
         if (vat.isEnding
@@ -167,6 +169,7 @@ public final class Failures {
         }
         if (isChain || vat.isSession) {
             kept.chain = call.steps();
+            kept.callId = callId;
         }
         if (isWanted) {
             undone.add(reply.place(), 0, keep(vat.id, kept, failure));

@@ -183,7 +183,7 @@ public final class Turns {
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
-                && failures.failAndKeep(vat, call, failure, actor.trace());
+                && failures.failAndKeep(vat, call, Names.NONE, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
             protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());

@@ -36,10 +36,16 @@ public sealed interface Event {
     /**
      * A call on one of the client's objects.
      *
-     * @param call unique in the cluster, and the same when the call is delivered again to a later incarnation
+     * @param call what the answer names
+     * @param id unique in the cluster, and the same when the call is delivered again to a later incarnation, or is retried
      * @param following as in {@link Told}
      */
-    record Deliver(long call, long object, Value message, int following) implements Event {}
+    record Deliver(long call, long object, Value message, int following, long id) implements Event {
+        /** A call that is not a retry. */
+        public Deliver(long call, long object, Value message, int following) {
+            this(call, object, message, following, call);
+        }
+    }
 
     /** Nothing refers to this object of the client's any more. */
     record Collected(long object) implements Event {}
@@ -65,8 +71,13 @@ public sealed interface Event {
                 out.number(told.following).flag(told.isThroughOthers);
             }
             case Deliver deliver -> {
-                deliver.message.write(out.tag(3).name(deliver.call).name(deliver.object));
+                boolean isRetry = deliver.id != deliver.call;
+                deliver.message.write(
+                        out.tag(isRetry ? 6 : 3).name(deliver.call).name(deliver.object));
                 out.number(deliver.following);
+                if (isRetry) {
+                    out.name(deliver.id);
+                }
             }
             case Collected(long object) -> out.tag(4).name(object);
             case Refused refused -> refused.failure.write(out.tag(5).number(refused.request));
@@ -82,6 +93,7 @@ public sealed interface Event {
             case 3 -> new Deliver(in.name(), in.name(), Value.read(in), in.count());
             case 4 -> new Collected(in.name());
             case 5 -> new Refused(in.number(), Outcome.readFailure(in));
+            case 6 -> new Deliver(in.name(), in.name(), Value.read(in), in.count(), in.name());
             default -> throw Decoder.unknown("event", tag);
         };
     }

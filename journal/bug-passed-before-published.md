@@ -1,0 +1,13 @@
+# An object that was passed before it was published did not outlive a later process
+
+**How it showed.** `hub.watch(listener); client.publish("archive", Archive.class, listener)` gave a lasting reference in the first process. In later ones it gave a reference that broke when the process ended.
+
+Found by: an independent tester (a model), on real nodes.
+
+**Cause.** The label already had an object in the cluster, and passing had made a second one, with no label.
+
+**Fix.** The second gets a label that is derived from the first, and `publish` takes over all of those. Refusing the `publish` would have stopped programs that run today.
+
+**Cost.** Each process that passes the object first leaves one more labelled object in the session, for as long as that lasts. The references are not equal. Publishing first avoids both.
+
+**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*`.

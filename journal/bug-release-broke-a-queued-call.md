@@ -1,0 +1,15 @@
+# Releasing an argument broke a call that was already queued
+
+**How it showed.** A client's method used its argument and released it. A second call with the same argument worked if it arrived later, and failed with `IllegalStateException` if it had arrived already.
+
+Found by: an independent tester (a model), on real nodes.
+
+**Cause.** All copies of a reference share one handle, and `release` ended it under the queued call.
+
+**Fix.** A handle counts the queued calls that bring it, and is not released while there are any.
+
+**Cost.** None.
+
+**Not a bug.** The tester also saw that a settled promise for the released object is refused. It stands for that reference, and keeping the object for it would make `release` of an awaited result do nothing.
+
+**Test.** `OwnObjectsTest.releasingAnArgument*`.

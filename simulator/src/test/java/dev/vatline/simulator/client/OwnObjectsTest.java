@@ -1,0 +1,126 @@
+package dev.vatline.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.simulator.SimulatedClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Calls on a client's own objects, across its restarts and an operator's retries. */
+class OwnObjectsTest extends ClientTestBase {
+    interface Visitor extends Remote {
+        Promise<Integer> visit(Desk desk);
+    }
+
+    interface Guide extends Remote {
+        void ring(Desk.Listener listener);
+
+        Promise<List<Promise<Integer>>> showTwice(Visitor visitor, String desk);
+    }
+
+    static final class Usher extends Durable<Void> implements Guide {
+        @Override
+        public void ring(Desk.Listener listener) {
+            var _ = listener.hear(1);
+        }
+
+        @Override
+        public Promise<List<Promise<Integer>>> showTwice(Visitor visitor, String name) {
+            Desk desk = directory().lookup(name, Desk.class);
+            return Promise.of(List.of(visitor.visit(desk), visitor.visit(desk)));
+        }
+    }
+
+    private final SimulatedClient process = world.clientProcess("teller", "east", options -> options.named("teller"));
+    private final Client other = world.client("west");
+
+    @Test
+    void anObjectThatIsPassedBeforeItIsPublishedOutlivesEveryProcess() {
+        List<Desk> desks = new ArrayList<>();
+        for (int run = 0; run < 3; run++) {
+            Client client = process.restart();
+            Desk.Listener listener = Promise::of;
+            desks.add(desk(other, "desk-" + run, WEST));
+            client.await(client.lookup("desk-" + run, Desk.class).listen(listener));
+            client.publish("ear", Desk.Listener.class, listener);
+            client.awaitSaved();
+        }
+        process.client().close();
+        List<Promise<Long>> waiting =
+                desks.stream().map(desk -> desk.announce(7)).toList();
+        world.run(Duration.ofSeconds(5));
+
+        process.restart().publish("ear", Desk.Listener.class, Promise::of);
+
+        assertThat(waiting.stream().map(result -> other.await(result, Duration.ofMinutes(1))))
+                .containsExactly(7L, 7L, 7L);
+    }
+
+    @Test
+    void aRetriedCallKeepsItsIdThroughFailoversAndRestarts() {
+        List<Long> ids = new ArrayList<>();
+        Client client = process.client();
+        Desk.Listener listener = client.publish("ear", Desk.Listener.class, _ -> {
+            ids.add(client.callId());
+            throw new IllegalStateException("the database is down");
+        });
+        guide(client).ring(listener);
+        retryAll();
+        retryAll();
+        Client second = process.restart();
+        second.publish("ear", Desk.Listener.class, _ -> {
+            ids.add(second.callId());
+            return second.promise(new CompletableFuture<>());
+        });
+        retryAll();
+        world.leaderOf(second.kernel()).crash();
+
+        Client third = process.restart();
+        third.publish("ear", Desk.Listener.class, number -> {
+            ids.add(third.callId());
+            return Promise.of(number);
+        });
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(ids).hasSize(5).containsOnly(ids.getFirst());
+    }
+
+    @Test
+    void releasingAnArgumentDoesNotBreakACallThatBringsItAgain() {
+        Client client = process.client();
+        Visitor visitor = client.publish("visitor", Visitor.class, desk -> {
+            Promise<Integer> noted = desk.note(1);
+            client.release(desk);
+            return noted;
+        });
+        desk(other, "desk", WEST);
+
+        List<Promise<Integer>> visits = client.await(guide(client).showTwice(visitor, "desk"));
+
+        assertThat(visits.stream().map(client::await)).containsExactly(1, 2);
+    }
+
+    private static Guide guide(Client client) {
+        return client.create("guide", Guide.class, Blueprint.of(Usher.class).onKernel(WEST));
+    }
+
+    private void retryAll() {
+        world.run(Duration.ofSeconds(5));
+        var probe = new Probe(world.operator("east"), world::await, (_, _) -> {});
+        assertThat(new Incidents(probe, Space.FAILURES, null, null).decideAll(Decide.Action.RETRY, ""))
+                .isOne();
+        world.run(Duration.ofSeconds(5));
+    }
+}
