@@ -13,6 +13,6 @@ A process that ends writes its accusation's id beside the turn, so the next one 
 **Costs.** A new message between nodes, and one more commit for each accusation.
 
 **What stays.** A node cannot tell a kill from a turn that halts its process. Two kills in two tries in a row of one call, or of equal calls with none run in between since the first was reported, still park it.
-The retry runs it, unless another node that ended in that turn comes back only after the parking. That parks it once more, as `CulpritsTest.aRetryRunsThoughAnotherNodeThatTheTurnEndedComesBackLate` shows. It is expected to fail.
+The retry runs it, also if [another node that ended in that turn comes back late](bug-late-accusation-parked-a-retry.md).
 
 **Test.** `CulpritsTest`, `SlateFileTest`. `FatalTurnsIT` shows that a turn that does end nodes is still parked.

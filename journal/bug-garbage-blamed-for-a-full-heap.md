@@ -10,4 +10,4 @@ Found by: a model that read the code.
 
 **Cost.** None. A turn that makes a quarter of a heap of garbage while more than half is in use can still be blamed, but such a turn is undone at its next check.
 
-**Test.** `HeapBlameTest`.
+**Test.** `HeapBlameTest` has an innocent turn and a guilty one.

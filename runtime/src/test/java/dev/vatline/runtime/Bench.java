@@ -38,6 +38,7 @@ public final class Bench implements Delivery {
     private final String program;
     private final TurnScope scope = new TurnScope(this);
     private long serial = Names.FIRST_SERIAL;
+    private long nowMillis = NOW_MILLIS;
     private long object;
     private Value message = Value.EMPTY;
     private boolean continuation;
@@ -106,6 +107,10 @@ public final class Bench implements Delivery {
         return References.promise(scope.handle(name), Scalar.ANY);
     }
 
+    public void pass(long millis) {
+        nowMillis += millis;
+    }
+
     public void settle(long promise, Outcome outcome) {
         outcomes.put(promise, outcome);
     }
@@ -170,7 +175,7 @@ public final class Bench implements Delivery {
 
     @Override
     public long timeMillis() {
-        return NOW_MILLIS;
+        return nowMillis;
     }
 
     @Override

@@ -21,12 +21,14 @@ final class SlateFile implements RunningTurns.Slate {
     private static final String NAME = "running-turns";
     private static final int LINES = 256;
 
-    /** A line is an object, a hash with a charge, a check of both, and the accusation's id or zero. It has a cache line to itself. */
+    /** A line is an object, a hash with a charge, a check of both, the accusation's id or zero, and the turn's time.
+     * It has a cache line to itself. */
     private static final int LINE_BYTES = 64;
 
     private static final int DETAIL = 8;
     private static final int CHECK = 16;
     private static final int ID = 24;
+    private static final int TIME = 32;
 
     private final ByteBuffer page;
     private final List<Culprit> found = new ArrayList<>();
@@ -44,7 +46,8 @@ final class SlateFile implements RunningTurns.Slate {
                 // Peers may have dealt with it already, and know it by its id.
                 long told = page.getLong(line * LINE_BYTES + ID);
                 long id = told > 0 ? told : new SplittableRandom().nextLong(1L << 62);
-                found.add(new Culprit(id, object, (int) (detail >> 32), Charge.values()[charge]));
+                long timeMillis = page.getLong(line * LINE_BYTES + TIME);
+                found.add(new Culprit(id, object, (int) (detail >> 32), Charge.values()[charge], timeMillis));
                 wipe(line);
             }
         }
@@ -78,6 +81,7 @@ final class SlateFile implements RunningTurns.Slate {
             long detail =
                     ((long) culprit.messageHash() << 32) | culprit.charge().ordinal();
             page.putLong(line * LINE_BYTES + ID, culprit.id())
+                    .putLong(line * LINE_BYTES + TIME, culprit.timeMillis())
                     .putLong(line * LINE_BYTES, object)
                     .putLong(line * LINE_BYTES + DETAIL, detail)
                     .putLong(line * LINE_BYTES + CHECK, check(object, detail));

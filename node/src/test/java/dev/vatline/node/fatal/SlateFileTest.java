@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SlateFileTest {
-    private static final Culprit TOLD = new Culprit(77, 401, -5, Charge.STUCK);
+    private static final Culprit TOLD = new Culprit(77, 401, -5, Charge.STUCK, 1_000);
 
     @Test
     void theNextProcessRepeatsTheVeryAccusationThatPeersHaveHeard(@TempDir Path folder) {
@@ -23,7 +23,7 @@ class SlateFileTest {
         SlateFile slate = SlateFile.open(folder);
         slate.write(0, TOLD);
         slate.wipe(0);
-        slate.write(0, new Culprit(0, 401, -5, Charge.SUSPECTED));
+        slate.write(0, new Culprit(0, 401, -5, Charge.SUSPECTED, 1_000));
 
         assertThat(SlateFile.open(folder).found()).singleElement().satisfies(found -> {
             assertThat(found.id()).isNotIn(0L, TOLD.id());

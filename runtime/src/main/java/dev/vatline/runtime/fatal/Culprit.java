@@ -8,13 +8,14 @@ import dev.vatline.base.Encoder;
  * message's references other names.
  *
  * @param id tells a new accusation of the same turn from a repeat of this one
+ * @param timeMillis the turn's own time, or zero if an earlier build did not note that
  */
-public record Culprit(long id, long object, int messageHash, Charge charge) {
+public record Culprit(long id, long object, int messageHash, Charge charge, long timeMillis) {
     public void write(Encoder out) {
-        out.number(id).name(object).number(Integer.toUnsignedLong(messageHash)).choice(charge);
+        out.number(id).name(object).number(Integer.toUnsignedLong(messageHash)).choice(charge).number(timeMillis);
     }
 
     public static Culprit read(Decoder in) {
-        return new Culprit(in.number(), in.name(), (int) in.number(), in.choice(Charge.values()));
+        return new Culprit(in.number(), in.name(), (int) in.number(), in.choice(Charge.values()), in.number());
     }
 }

@@ -1,5 +1,7 @@
 package dev.vatline.runtime.fatal;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Errors;
@@ -29,6 +31,20 @@ public final class Culprits {
     /** How long a node repeats an accusation that it has survived, or a dismissal. */
     private static final long WITNESSED_MILLIS = 10_000;
 
+    /** A node can be down for any time before it repeats its accusation, so parkings are remembered by number. */
+    private static final int REMEMBERED_PARKINGS = 1024;
+
+    /** All that a turn is known by. */
+    private record Likeness(long object, int messageHash) {
+        static Likeness of(Culprit culprit) {
+            return new Likeness(culprit.object(), culprit.messageHash());
+        }
+
+        static Likeness of(Delivery delivery) {
+            return new Likeness(delivery.object(), Arrays.hashCode(delivery.message().bytes()));
+        }
+    }
+
     private static final class Known {
         final Culprit culprit;
         final boolean isOwn;
@@ -49,8 +65,11 @@ public final class Culprits {
     private final Map<Long, Known> known = new ConcurrentHashMap<>();
     private final Map<Long, Dismissal> dismissed = new ConcurrentHashMap<>();
 
-    /** The accusations that each thread's present step has dealt with. */
-    private final Map<Thread, List<Long>> dealtWith = new ConcurrentHashMap<>();
+    /** The time of each turn's last parking here that has committed. That has answered for all its earlier tries. */
+    private final SequencedMap<Likeness, Long> parkings = new LinkedHashMap<>();
+
+    /** What follows once each thread's present step has committed. */
+    private final Map<Thread, List<Runnable>> onCommit = new ConcurrentHashMap<>();
 
     private final RunningTurns running;
     private volatile long elapsedMillis;
@@ -118,8 +137,8 @@ public final class Culprits {
      */
     public @Nullable Runnable stepEnded() {
         running.end();
-        List<Long> ids = dealtWith.isEmpty() ? null : dealtWith.remove(Thread.currentThread());
-        return ids == null ? null : () -> ids.forEach(id -> dismiss(id, WITNESSED_MILLIS));
+        List<Runnable> actions = onCommit.isEmpty() ? null : onCommit.remove(Thread.currentThread());
+        return actions == null ? null : () -> actions.forEach(Runnable::run);
     }
 
     /** For one opening of a kernel. */
@@ -132,6 +151,9 @@ public final class Culprits {
         Charge charge = known.isEmpty() ? null : meet(delivery, opening);
         if (charge != null && charge.isProven()) {
             running.end();
+            Likeness parked = Likeness.of(delivery);
+            long timeMillis = delivery.timeMillis();
+            whenCommitted(delivery, () -> noteParking(parked, timeMillis));
             String origin = Names.isHost(delivery.object()) ? "the directory" : "vat " + delivery.vatName();
             return TurnRunner.unreadable(new TurnScope(delivery), Errors.stoppedNode(charge.reason(), origin));
         }
@@ -146,16 +168,33 @@ public final class Culprits {
             Culprit culprit = each.culprit;
             if (!opening.equals(each.metIn)
                     && culprit.object() == delivery.object()
-                    && culprit.messageHash()
-                            == Arrays.hashCode(delivery.message().bytes())) {
+                    && Likeness.of(culprit).equals(Likeness.of(delivery))) {
                 each.metIn = opening;
-                delivery.whenSaved(() -> dealtWith
-                        .computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>())
-                        .add(culprit.id()));
+                whenCommitted(delivery, () -> dismiss(culprit.id(), WITNESSED_MILLIS));
                 gravest = gravest != null && gravest.isProven() ? gravest : culprit.charge();
             }
         }
         return gravest;
+    }
+
+    private void whenCommitted(Delivery delivery, Runnable action) {
+        delivery.whenSaved(() -> onCommit.computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>())
+                .add(action));
+    }
+
+    private synchronized void noteParking(Likeness turn, long timeMillis) {
+        parkings.putLast(turn, timeMillis);
+        if (parkings.size() > REMEMBERED_PARKINGS) {
+            parkings.pollFirstEntry();
+        }
+        known.values().forEach(each -> dismissIfParkedSince(each.culprit));
+    }
+
+    /** A retry comes after the parking, so an accusation of that still counts. */
+    private void dismissIfParkedSince(Culprit culprit) {
+        if (culprit.timeMillis() > 0 && culprit.timeMillis() < parkings.getOrDefault(Likeness.of(culprit), 0L)) {
+            dismiss(culprit.id(), WITNESSED_MILLIS);
+        }
     }
 
     private synchronized void dismiss(long id, long announceMillis) {
@@ -165,6 +204,7 @@ public final class Culprits {
 
     /** Returns null if the accusation has been dismissed. */
     private synchronized @Nullable Known note(Culprit culprit, boolean isOwn, long forMillis) {
+        dismissIfParkedSince(culprit);
         if (dismissed.containsKey(culprit.id())) {
             return null;
         }

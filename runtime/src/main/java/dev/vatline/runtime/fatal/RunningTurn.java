@@ -13,6 +13,7 @@ public final class RunningTurn {
     private final String vatName;
     private final long object;
     private final byte[] message;
+    private final long timeMillis;
     private final boolean isOnTrial;
     private final long allocatedBeforeBytes;
     private long firstId;
@@ -24,6 +25,7 @@ public final class RunningTurn {
         vatName = delivery.vatName();
         object = delivery.object();
         message = delivery.message().bytes();
+        timeMillis = delivery.timeMillis();
         allocatedBeforeBytes = Meter.THREADS.getCurrentThreadAllocatedBytes();
     }
 
@@ -62,7 +64,7 @@ public final class RunningTurn {
 
     /** Writes it down, in case the process ends with no warning. */
     void writeDown(Charge charge) {
-        desk.write(this, new Culprit(0, object, Arrays.hashCode(message), charge));
+        desk.write(this, new Culprit(0, object, Arrays.hashCode(message), charge, timeMillis));
     }
 
     @SuppressWarnings("EnumOrdinal") // Each charge is another accusation.
@@ -70,7 +72,7 @@ public final class RunningTurn {
         if (firstId == 0) {
             firstId = new SplittableRandom().nextLong(1, 1L << 62);
         }
-        Culprit culprit = new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge);
+        Culprit culprit = new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge, timeMillis);
         desk.write(this, culprit);
         return culprit;
     }

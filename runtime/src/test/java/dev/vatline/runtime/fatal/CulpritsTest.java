@@ -11,11 +11,11 @@ import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's turn is accused, and another node leads next. */
 class CulpritsTest {
     private static final long OBJECT = 401;
+    private static final long ELECTION_MILLIS = 1_000;
 
     private static final class Leader implements RunningTurns.Slate {
         final RunningTurns running = new RunningTurns(this);
@@ -150,16 +150,45 @@ class CulpritsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a second node's accusation, first heard after the parking, cannot be told from one of a later turn")
     void aRetryRunsThoughAnotherNodeThatTheTurnEndedComesBackLate() {
         first.fail(third, Charge.STUCK);
         second.fail(new Leader(), Charge.STUCK);
+        third.kernel.pass(ELECTION_MILLIS);
         assertThat(third.parks(OBJECT, 1)).isTrue();
         third.commit(first);
         second.culprits.tick(100).forEach(third.culprits::hear);
 
         assertThat(third.parks(OBJECT, 1)).isFalse();
+    }
+
+    @Test
+    void soItDoesUnderAnotherLeaderThoughThatNodeWasDownForHours() {
+        Leader late = new Leader();
+        first.fail(third, Charge.STUCK);
+        late.fail(new Leader(), Charge.STUCK);
+        third.kernel.pass(ELECTION_MILLIS);
+        assertThat(third.parks(OBJECT, 1)).isTrue();
+        third.commit(first);
+        third.culprits.tick(10 * 3_600_000);
+
+        late.culprits.tick(100).forEach(second.culprits::hear);
+        assertThat(third.culprits.hear(late.culprits.tick(100).getFirst())).isFalse();
+        third.culprits.dismissals().forEach(second.culprits::hearDismissal);
+
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+    }
+
+    @Test
+    void aRetryThatStopsANodeIsParkedAgain() {
+        first.fail(second, Charge.STUCK);
+        second.kernel.pass(ELECTION_MILLIS);
+        assertThat(second.parks(OBJECT, 1)).isTrue();
+        second.commit(first, third);
+
+        third.kernel.pass(ELECTION_MILLIS);
+        third.fail(second, Charge.STUCK);
+
+        assertThat(second.parks(OBJECT, 1)).isTrue();
     }
 
     @Test

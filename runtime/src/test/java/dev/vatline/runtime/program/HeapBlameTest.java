@@ -2,6 +2,8 @@ package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.lang.ref.Reference;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.fatal.Culprit;
@@ -34,6 +36,28 @@ class HeapBlameTest implements RunningTurns.Slate {
             }
         });
         assertThat(running.all().getFirst().mayHaveKeptBytes()).isLessThan(HEAP_BYTES / 4);
+    }
+
+    /** The heap is looked at after every round, which is as kind to the turn as it can be. */
+    @Test
+    void aTurnThatKeepsWhatItAllocatesIsBlamedBeforeTheHeapIsFull() {
+        List<byte[]> kept = new ArrayList<>();
+        System.gc();
+        run(() -> {
+            Runtime jvm = Runtime.getRuntime();
+            for (int round = 0; round < 32; round++) {
+                System.gc();
+                HeapRoom.current().look();
+                if (jvm.totalMemory() - jvm.freeMemory() > HEAP_BYTES / 32 * 25) {
+                    return;
+                }
+                for (long made = 0; made < HEAP_BYTES / 32; made += PIECE_BYTES) {
+                    kept.add(new byte[PIECE_BYTES]);
+                }
+            }
+        });
+        assertThat(running.all().getFirst().mayHaveKeptBytes()).isGreaterThan(HEAP_BYTES / 4);
+        assertThat(kept).isNotEmpty();
     }
 
     private void run(Runnable body) {
