@@ -10,7 +10,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** Such a feed has shorter pages.
 
-**Still open.** One entry whose own promises settle to more than 32 MiB together cannot be handed out, and stops its feed. `append` cannot refuse it, since they settle later.
-A fix needs a way to pass a settled promise without its value, which the protocol does not have. Skipping the entry would lose it.
+[One entry that is larger than an answer](bug-results-that-outgrew-an-answer.md) needed another fix.
 
-**Test.** `FeedOfPromisesTest`. `soCanOneEntryWhosePromisesAreLargerThanAnAnswer` is expected to fail.
+**Test.** `FeedOfPromisesTest`.

@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** `TooLarge` from a host has an unknown outcome. A token that may not reach the vat asks the key's shard, and gets 410 with `UNKNOWN` if its holder has used the key.
 
-**Cost.** That 403 waits for the key's shard. A result that has grown past what can be sent still cannot be collected again.
+**Cost.** That 403 waits for the key's shard. A result that has grown past what can be sent [is now given again](bug-results-that-outgrew-an-answer.md).
 
 **Tests.** `PlainCallTest`, `KeyLifetimeTest.aNarrowerToken*`.

@@ -106,6 +106,25 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<List<Promise<byte[]>>> pages(int count, int bytes) {
+        List<Promise<byte[]>> pages = new ArrayList<>();
+        while (pages.size() < count) {
+            pages.add(export(Playground.class, this).bytes(bytes));
+        }
+        return Promise.of(pages);
+    }
+
+    @Override
+    public Promise<Integer> length(Promise<byte[]> page) {
+        return after(page).measured(page);
+    }
+
+    @Override
+    public Promise<Integer> measured(Promise<byte[]> page) {
+        return Promise.of(page.get().length);
+    }
+
+    @Override
     public Promise<List<Map<String, Integer>>> lines(int count) {
         return Promise.of(Collections.nCopies(count, Map.of("n", 1)));
     }

@@ -6,5 +6,7 @@ import java.util.List;
 interface PlayerSteps {
     Promise<Long> doubled(Promise<Long> number);
 
+    Promise<Integer> measured(Promise<byte[]> page);
+
     Promise<Integer> tellKnownFirst(Promise<List<Playground>> others, Object item);
 }

@@ -41,6 +41,11 @@ interface Playground extends Remote {
 
     Promise<byte[]> bytes(int count);
 
+    /** Promises of {@link #bytes}, which have yet to settle. */
+    Promise<List<Promise<byte[]>>> pages(int count, int bytes);
+
+    Promise<Integer> length(Promise<byte[]> page);
+
     Promise<List<Playground>> selves(int count);
 
     Promise<Void> refuse(String why);

@@ -183,6 +183,20 @@ class WebPortIT {
                 .isEqualTo("200 {\"result\":1}");
     }
 
+    @Test
+    void aKeyedResultIsGivenAgainThoughItsPromisesHaveSettledToMoreThanAnAnswerHolds() {
+        String pages = "{\"vat\": \"play-0\", \"method\": \"pages\", \"arguments\": [40, 900000]}";
+        String first = post(node(0), "pages", pages).join();
+        assertThat(first).startsWith("200 ");
+        String last = first.substring(first.lastIndexOf("{\"$reference"), first.lastIndexOf(']'));
+        String length = "{\"vat\": \"play-1\", \"method\": \"length\", \"arguments\": [%s]}".formatted(last);
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(post(node(attempt), "pages", pages).join()).isEqualTo(first);
+            assertThat(post(node(attempt), null, length).join()).isEqualTo("200 {\"result\":900000}");
+        }
+    }
+
     /** It is read at 128 KiB a second for longer than a silent caller is given, and then the rest is read at once. */
     @Test
     @Timeout(600)

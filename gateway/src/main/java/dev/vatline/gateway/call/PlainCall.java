@@ -138,7 +138,10 @@ public final class PlainCall {
         Failure failure = keyed.failure().orElse(null);
         if (failure == null) {
             FrontDesk.Keyed results = keyed.get();
-            answer(new Chain(results.first().orElse(null), results.last()));
+            results.unheld()
+                    .ifPresentOrElse(
+                            unheld -> call.whenSettled(results.last(), () -> Unfolding.run(() -> answer(unheld))),
+                            () -> answer(new Chain(results.first().orElse(null), results.last())));
         } else if (key != null && failure.type().equals("TooLarge")) {
             Promise<Boolean> isUsed = call.hold(relay.frontDesk().mayHaveUsed(key));
             call.whenSettled(isUsed, () -> call.reply().complete(showTooLarge(failure, isUsed)));
@@ -176,6 +179,22 @@ public final class PlainCall {
         Unfolding.run(() -> answerSettled(chain));
     }
 
+    private void answer(FrontDesk.Unheld result) {
+        Unfolding.makeRoomFor(result.bytes().length);
+        HttpReply.Content reply = showResult(NamesOnly.read(result));
+        if (reply == null) {
+            call.reply().complete(noRoom());
+        } else {
+            give(reply);
+        }
+    }
+
+    /** Null if there is no room for it. */
+    private HttpReply.@Nullable Content showResult(@Nullable Object result) {
+        byte[] line = JsonValues.showLine(Collections.singletonMap("result", result), call::hasRoomFor);
+        return line == null ? null : HttpReply.of(200, HttpReply.JSON, line);
+    }
+
     private void answerSettled(Chain chain) {
         NameHandle last = References.handleOf(chain.last());
         if (last != null) {
@@ -183,12 +202,11 @@ public final class PlainCall {
         }
         try {
             Object result = chain.result();
-            byte[] line = JsonValues.showLine(Collections.singletonMap("result", result), call::hasRoomFor);
-            if (line == null) {
+            HttpReply.Content reply = showResult(result);
+            if (reply == null) {
                 call.reply().complete(noRoom());
                 return;
             }
-            HttpReply.Content reply = HttpReply.of(200, HttpReply.JSON, line);
             Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
             if (kept == null) {
                 give(reply);

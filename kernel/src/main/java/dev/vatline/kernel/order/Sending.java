@@ -92,6 +92,18 @@ public final class Sending {
         places.resolve(promise, replies.resolution(vat, packing.follow(vat, new Outcome.Reference(original))), false);
     }
 
+    /**
+     * Tells a vat the outcome of its promise that is resolved to {@code original}, if the promises in that one's value have
+     * settled to more than the answer could hold. The vat has them all already.
+     */
+    public void settleIfGrown(long vat, long promise, long original) {
+        if (clists.outcome(vat, original) instanceof Outcome.Data data
+                && clists.peek(vat, promise) != null
+                && SettledValues.fillsFrame(data.value(), name -> clists.outcome(vat, name))) {
+            shortening.settle(vat, promise, data, Via.NONE, false);
+        }
+    }
+
     /** Sends a chain: the first message to {@code target}, and each of the others to the result of the one before. */
     public void send(Actor actor, long target, List<Value> messages, Result result) {
         long vat = actor.vat();

@@ -1,6 +1,8 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Copy;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
@@ -12,7 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Weighs what travels with a message beside its own bytes: the outcomes of the settled promises that it leads to. */
 public final class SettledValues {
+    /** Set aside for the fences and paths of a frame's references, which are known only as it is packed. */
+    private static final int SPARE_BYTES = 1 << 20;
+
     private SettledValues() {}
+
+    /** Whether a value's settled promises may make it more than one frame can hold. */
+    public static boolean fillsFrame(Value value, LongFunction<@Nullable Outcome> outcomes) {
+        long withCopies = sizeBytes(value.references(), outcomes, Integer.MAX_VALUE, Copy.FIXED_BYTES);
+        return value.sizeBytes() + withCopies > Limits.FRAME_BYTES - SPARE_BYTES;
+    }
 
     /**
      * Reads no value's bytes.
@@ -21,6 +32,11 @@ public final class SettledValues {
      * @param mostEach the most that one value's bytes count as
      */
     public static long sizeBytes(long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach) {
+        return sizeBytes(references, outcomes, mostEach, 0);
+    }
+
+    private static long sizeBytes(
+            long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach, int bytesPerName) {
         if (!hasPromise(references)) {
             return 0;
         }
@@ -28,6 +44,7 @@ public final class SettledValues {
         Set<Long> seen = new HashSet<>();
         Deque<long[]> pending = new ArrayDeque<>();
         for (long[] names = references; names != null; names = pending.poll()) {
+            total += (long) bytesPerName * names.length;
             for (long name : names) {
                 Outcome outcome = Names.isPromise(name) && seen.add(name) ? outcomes.apply(name) : null;
                 total += outcome == null ? 0 : outcome.sizeBytes();

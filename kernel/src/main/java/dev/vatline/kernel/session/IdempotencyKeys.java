@@ -140,6 +140,7 @@ public final class IdempotencyKeys {
         Outcome.Failure refusal = verdict(session.id, difference, promisesOf(once.fingerprint()));
         if (refusal == null) {
             protocol.sending.makeAlias(session.id, once.result(), first.result);
+            protocol.sending.settleIfGrown(session.id, once.result(), first.result);
         }
         return refusal;
     }
@@ -154,6 +155,9 @@ public final class IdempotencyKeys {
         Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), IdempotencyKeys::readDifference));
         Outcome.Failure refusal = verdict(session, difference, Arrays.copyOfRange(names, 2, names.length));
         protocol.sending.resolve(session, names[0], refusal == null ? new Outcome.Reference(names[1]) : refusal);
+        if (refusal == null) {
+            protocol.sending.settleIfGrown(session, protocol.exports.promiseOf(names[0]), names[1]);
+        }
     }
 
     /** If a promise of the later request has failed, nobody can say that the first request was another. */

@@ -12,7 +12,11 @@ import dev.vatline.base.Encoder;
  */
 public record Culprit(long id, long object, int messageHash, Charge charge, long timeMillis) {
     public void write(Encoder out) {
-        out.number(id).name(object).number(Integer.toUnsignedLong(messageHash)).choice(charge).number(timeMillis);
+        out.number(id)
+                .name(object)
+                .number(Integer.toUnsignedLong(messageHash))
+                .choice(charge)
+                .number(timeMillis);
     }
 
     public static Culprit read(Decoder in) {

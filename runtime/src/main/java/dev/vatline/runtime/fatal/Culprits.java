@@ -1,7 +1,5 @@
 package dev.vatline.runtime.fatal;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Errors;
@@ -11,8 +9,10 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public final class Culprits {
         }
 
         static Likeness of(Delivery delivery) {
-            return new Likeness(delivery.object(), Arrays.hashCode(delivery.message().bytes()));
+            return new Likeness(
+                    delivery.object(), Arrays.hashCode(delivery.message().bytes()));
         }
     }
 

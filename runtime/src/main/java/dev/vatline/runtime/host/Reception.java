@@ -107,6 +107,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     @Override
     public Promise<Void> keepShown(Map<String, Remote> references) {
+        List<Promise<Void>> parts = keepAtShards(holder(), references);
+        return after(parts).allKept(parts);
+    }
+
+    final List<Promise<Void>> keepAtShards(String holder, Map<String, Remote> references) {
         Map<Host, Map<String, Remote>> byShard = new LinkedHashMap<>();
         references.forEach((name, reference) -> {
             Refusals.checkName("reference", name);
@@ -114,8 +119,8 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
                     .put(name, reference);
         });
         List<Promise<Void>> parts = new ArrayList<>();
-        byShard.forEach((shard, part) -> parts.add(shard.keepShownOfShard(holder(), part)));
-        return after(parts).allKept(parts);
+        byShard.forEach((shard, part) -> parts.add(shard.keepShownOfShard(holder, part)));
+        return parts;
     }
 
     @Override

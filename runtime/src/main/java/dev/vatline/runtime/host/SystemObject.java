@@ -7,13 +7,17 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
+import dev.vatline.values.References;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -110,13 +114,28 @@ public final class SystemObject extends Reception {
         if (refusal != null) {
             return Promise.failed(refusal);
         }
-        Keyed keyed = new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
+        KeyedCalls calls = new KeyedCalls(keyedCalls, hosts.scope());
+        Keyed keyed = calls.call(key, fingerprint, target, messages);
         if (isNew) {
             after(keyed.last()).keyAnswered(key);
-        } else {
-            after(target).lookedUpAgain();
+            return Promise.of(keyed);
         }
-        return Promise.of(keyed);
+        after(target).lookedUpAgain();
+        Value grown = calls.grown(keyed.last());
+        return Promise.of(grown == null ? keyed : withoutReferences(key, grown, calls.lotsOf(grown)));
+    }
+
+    /** A caller with no session is only shown the names of a result's references, so its node need not be given them. */
+    private Keyed withoutReferences(KeyedCalls.Key key, Value result, List<Map<String, Remote>> lots) {
+        List<Promise<Void>> parts = lots.stream()
+                .flatMap(lot -> keepAtShards(key.holder(), lot).stream())
+                .toList();
+        NameHandle kept = References.exported(after(parts).allKept(parts), hosts.scope());
+        List<Long> names = Arrays.stream(result.references()).boxed().toList();
+        return new Keyed(
+                Optional.empty(),
+                References.promise(kept, Object.class),
+                Optional.of(new Unheld(result.bytes(), names)));
     }
 
     @Override

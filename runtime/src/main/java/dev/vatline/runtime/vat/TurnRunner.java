@@ -48,6 +48,7 @@ public final class TurnRunner {
     private final Delivery delivery;
     private final Code code;
     private final long resolver;
+    private final StandIns standIns;
     private Progress progress = Progress.STATE_UNREADABLE;
 
     public TurnRunner(TurnScope scope, Code code) {
@@ -56,6 +57,7 @@ public final class TurnRunner {
         this.code = code;
         scope.runOn(code);
         this.resolver = Step.resolverOf(delivery);
+        this.standIns = new StandIns(scope);
     }
 
     /** Runs a vat's object. */
@@ -90,7 +92,7 @@ public final class TurnRunner {
     }
 
     private Turn guarded(Function<TurnScope, Directory> directories, Supplier<Turn> body) {
-        CurrentTurn.set(new TurnServices(scope, directories));
+        CurrentTurn.set(new TurnServices(scope, standIns, directories));
         code.startBudget();
         try {
             return body.get().deciding(resolver);
@@ -117,9 +119,10 @@ public final class TurnRunner {
             outcome = resolver == Names.NONE ? left(result) : Outcome.Data.NOTHING;
             finishStep(result, state);
         } else {
-            outcome = Outcomes.of(result, scope);
+            outcome = standIns.lighten(Outcomes.of(result, scope));
             scope.saveObjects(state, code);
         }
+        standIns.resolve();
         code.checkBudget();
         return new Turn(scope.finish(), outcome);
     }
@@ -131,7 +134,7 @@ public final class TurnRunner {
     private void finishStep(@Nullable Object result, Value state) {
         Step next = References.handleOf(result) instanceof Step step ? step : null;
         if (next == null && resolver != Names.NONE) {
-            scope.resolve(scope.handle(resolver), Outcomes.of(result, scope));
+            scope.resolve(scope.handle(resolver), standIns.lighten(Outcomes.of(result, scope)));
         }
         // Saving a field can be the first use of the next step's result, so that is decided afterwards.
         scope.saveObjects(state, code);

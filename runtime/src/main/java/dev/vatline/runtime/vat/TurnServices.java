@@ -30,11 +30,13 @@ final class TurnServices extends CurrentTurn {
     private static final Instant END_OF_TIME = Instant.ofEpochMilli(Act.Await.NEVER - 1);
 
     private final TurnScope scope;
+    private final StandIns standIns;
     private final Delivery delivery;
     private final Function<TurnScope, Directory> directories;
 
-    TurnServices(TurnScope scope, Function<TurnScope, Directory> directories) {
+    TurnServices(TurnScope scope, StandIns standIns, Function<TurnScope, Directory> directories) {
         this.scope = scope;
+        this.standIns = standIns;
         this.delivery = scope.delivery();
         this.directories = directories;
     }
@@ -79,6 +81,7 @@ final class TurnServices extends CurrentTurn {
 
     @Override
     public <K, V> List<V> handOut(Table<K, V> table, Cursor range, int limit) {
+        standIns.noteHandOut();
         return scope.kept().owing(() -> ((RowTable<K, V>) table).firstValues(range, limit));
     }
 

@@ -2,8 +2,6 @@ package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.lang.ref.Reference;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.fatal.Culprit;
@@ -11,6 +9,7 @@ import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.fatal.RunningTurns;
 import dev.vatline.wire.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;

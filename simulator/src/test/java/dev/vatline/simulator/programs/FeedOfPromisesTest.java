@@ -13,7 +13,8 @@ import dev.vatline.simulator.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values of the settled promises in a feed's entries travel with each page. */
 class FeedOfPromisesTest {
@@ -30,24 +31,38 @@ class FeedOfPromisesTest {
         Promise<byte[]> print();
 
         Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after);
+
+        Promise<List<Feed.Entry<Posting>>> postingsLater(Feed.Position after);
     }
 
-    static final class Postings extends Durable<Void> implements Hub {
+    interface Steps {
+        Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after);
+    }
+
+    static final class Postings extends Durable<Steps> implements Hub, Steps {
+        private byte printed;
         private final Table<Long, Feed.Slot<Posting>> postings = table();
 
         @Override
         public Promise<Void> post(int receipts) {
-            List<Promise<byte[]>> printed = new ArrayList<>();
-            while (printed.size() < receipts) {
-                printed.add(export(Hub.class, this).print());
+            List<Promise<byte[]>> asked = new ArrayList<>();
+            while (asked.size() < receipts) {
+                asked.add(export(Hub.class, this).print());
             }
-            Feed.append(postings, new Posting(printed));
+            Feed.append(postings, new Posting(asked));
             return Promise.done();
         }
 
         @Override
         public Promise<byte[]> print() {
-            return Promise.of(new byte[RECEIPT_BYTES]);
+            byte[] receipt = new byte[RECEIPT_BYTES];
+            receipt[0] = ++printed;
+            return Promise.of(receipt);
+        }
+
+        @Override
+        public Promise<List<Feed.Entry<Posting>>> postingsLater(Feed.Position after) {
+            return later().postings(after);
         }
 
         @Override
@@ -77,12 +92,36 @@ class FeedOfPromisesTest {
         }
     }
 
-    @Test
-    @ExpectedToFail("an entry travels with the values of all its settled promises, and no answer can hold these")
-    void soCanOneEntryWhosePromisesAreLargerThanAnAnswer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soCanOneEntryWhosePromisesAreLargerThanAnAnswer(boolean isReadInAStep) {
         client.await(hub.post(RECEIPTS));
+        client.await(hub.post(1));
         world.settle();
 
-        assertThat(client.await(hub.postings(Feed.Position.START))).hasSize(1);
+        List<Feed.Entry<Posting>> page = client.await(
+                isReadInAStep ? hub.postingsLater(Feed.Position.START) : hub.postings(Feed.Position.START));
+
+        assertThat(page).hasSize(1);
+        List<Promise<byte[]>> receipts = page.getFirst().item().receipts();
+        assertThat(receipts).hasSize(RECEIPTS);
+        for (int i = 0; i < RECEIPTS; i++) {
+            assertThat(client.await(receipts.get(i))).hasSize(RECEIPT_BYTES).startsWith(i + 1);
+        }
+        assertThat(client.await(hub.postings(page.getFirst().position()))).hasSize(1);
+        client.await(client.end("hub"));
+        client.close();
+        world.assertTablesEmpty();
+    }
+
+    @Test
+    void anEntryThatFitsKeepsItsOwnPromises() {
+        client.await(hub.post(RECEIPTS / 2));
+        world.settle();
+
+        List<Feed.Entry<Posting>> page = client.await(hub.postings(Feed.Position.START));
+
+        assertThat(page.getFirst().item().receipts()).allMatch(Promise::isSettled);
+        assertThat(client.await(hub.postings(Feed.Position.START))).isEqualTo(page);
     }
 }

@@ -26,8 +26,13 @@ public interface FrontDesk extends Remote {
      * The results of a keyed chain's calls.
      *
      * @param first absent for a key that format 1 saved
+     * @param unheld the last result, if the promises in it have settled to more than an answer can hold. Then {@code last}
+     *     only settles once its references are {@linkplain #keepShown kept}.
      */
-    record Keyed(Optional<Promise<Object>> first, Promise<Object> last) {}
+    record Keyed(Optional<Promise<Object>> first, Promise<Object> last, Optional<Unheld> unheld) {}
+
+    /** A value that comes with only the names of its references. */
+    record Unheld(byte[] bytes, List<Long> names) {}
 
     /** Leave to run one request, which its kernel takes back when it is used. */
     record Ticket(int kernel, long number) {}
