@@ -1,6 +1,5 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.charter.Placement;
 import dev.vatline.node.map.Amender.Objection;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -8,15 +7,12 @@ import dev.vatline.platform.wire.Retiree;
 import java.util.List;
 
 /**
- * Puts an emptied kernel on its heir's nodes. During a merge neither has a whole state, so the loss of the node or region
+ * Puts an emptied kernel on its heir's nodes. During a merge neither has a whole state, so the loss of the nodes
  * that one is being retired from would otherwise take the heir too.
  */
 record Lodgings(CharterDraft draft, CheckIns roll) {
     /** Returns true if the merge may begin. Otherwise this has started the move that must come first. */
     boolean arrange(Retiree retiree) throws Objection {
-        if (!isNeeded(retiree)) {
-            return true;
-        }
         Seat seat = draft.kernels().get(retiree.kernel());
         Seat heir = draft.kernels().get(retiree.heir());
         if (!seat.leaving().isEmpty() || !heir.leaving().isEmpty()) {
@@ -50,7 +46,6 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
 
     private boolean isLodged(Retiree retiree) {
         return retiree.stage() != Retiree.Stage.RETIRED
-                && isNeeded(retiree)
                 && (retiree.isMerging()
                         || draft.kernels()
                                 .get(retiree.heir())
@@ -59,20 +54,9 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
                                         draft.kernels().get(retiree.kernel()).replicas()));
     }
 
-    /** Whether one loss, of a node or of a region, could take the kernel and spare its heir. */
-    private boolean isNeeded(Retiree retiree) {
-        return draft.layout.replicas() == 1
-                || (draft.layout.placement() == Placement.REGION
-                        && !regionOf(retiree.kernel()).equals(regionOf(retiree.heir())));
-    }
-
     private boolean isUsable(int node) {
         return roll.isPresent(node)
                 && draft.nodes.get(node).standing() == Standing.ACTIVE
                 && !roll.mayHaveWrongFolder(node);
-    }
-
-    private String regionOf(int kernel) {
-        return draft.kernels().get(kernel).region();
     }
 }

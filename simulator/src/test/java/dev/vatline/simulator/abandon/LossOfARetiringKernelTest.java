@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes that a kernel is being retired from are destroyed. Its heir's vats must outlive that. */
 class LossOfARetiringKernelTest {
@@ -114,25 +114,62 @@ class LossOfARetiringKernelTest {
         assertThat(site.writeFrom(0, "late", "first")).containsExactly("first");
     }
 
-    @Test
-    @ExpectedToFail(
-            "an heir cannot drop a part of a hand-over, and within a region the two kernels keep their own nodes")
-    void twoNodesThatAreLostDuringAMergeWithinTheirRegionDoNotTakeTheHeir() {
-        site = new Site(
-                World.plan().regions("east", "west", "south").nodesPerRegion(5).start());
-        world = site.world;
-        site.amend(new Amendment.Retire(List.of(13), ""));
+    /** The heir has other nodes than those two. The kernel is lost alone, or has got away. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 150", "false, 400", "true, 0", "true, 150", "true, 400"})
+    void twoNodesThatAreLostDuringAMergeWithinTheirRegionDoNotTakeTheHeir(boolean isSpread, int afterMillis) {
+        List<Integer> own = startRetiringAmongFive(isSpread);
         world.runUntil(() -> world.map().isAnyMerging());
-        ClusterMap map = world.map();
-        List<Integer> heirs = map.kernel(map.destinationOf(13)).replicas();
+        world.run(Duration.ofMillis(afterMillis));
 
-        map.kernel(13).replicas().stream()
-                .filter(node -> !heirs.contains(node))
-                .forEach(node -> world.node(map.node(node).name()).destroy());
+        loseForGood(own);
+
+        world.runUntil(() -> world.map().isRetired(13));
+        assertThatTheBookIsWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 900, 1250, 2000})
+    void norDoTwoThatAreLostBeforeIt(int afterMillis) {
+        for (boolean isSpread : List.of(false, true)) {
+            List<Integer> own = startRetiringAmongFive(isSpread);
+            world.run(Duration.ofMillis(afterMillis));
+
+            loseForGood(own);
+
+            world.runUntil(() -> world.map().kernel(13).isGone());
+            assertThatTheBookIsWhole();
+        }
+    }
+
+    /** Returns two nodes of the retiring kernel which neither its heir nor the map has. */
+    private List<Integer> startRetiringAmongFive(boolean isSpread) {
+        Plan plan = World.plan().regions("east", "west", "south").nodesPerRegion(5);
+        site = new Site((isSpread ? plan.spreadReplicas() : plan).start());
+        world = site.world;
+        heir = 10;
+        site.client.await(site.book("book", heir).write("first"));
+        List<Integer> own = world.map().kernel(13).replicas().stream()
+                .filter(node -> !world.map().kernel(heir).replicas().contains(node))
+                .limit(2)
+                .toList();
+        assertThat(own).hasSize(2);
+        site.amend(new Amendment.Retire(List.of(13), ""));
+        assertThat(world.map().destinationOf(13)).isEqualTo(heir);
+        return own;
+    }
+
+    /** Abandons the kernels that no longer have a leader. */
+    private void loseForGood(List<Integer> nodes) {
+        nodes.forEach(node -> world.node(world.map().node(node).name()).destroy());
         world.run(Duration.ofSeconds(15));
-
-        assertThat(ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(12, 13), ""))))
-                .isEqualTo(new AdminReply.Done());
+        List<Integer> lost = world.map().liveKernels().stream()
+                .map(ClusterMap.Seat::kernel)
+                .filter(kernel -> world.nodes().stream().noneMatch(node -> node.isUp() && node.drivers().stream().anyMatch(driver -> driver.id() == kernel)))
+                .toList();
+        assertThat(lost).doesNotContain(heir);
+        site.amend(new Amendment.Abandon(lost, ""));
+        site.repair();
     }
 
     private void startRetiring(int replicas, String into) {
