@@ -205,8 +205,11 @@ public final class Continuations {
     }
 
     private void stopWaiting(long vat, long id, Continuation continuation) {
-        if (continuation.deadlineMillis != Act.Await.NEVER) {
+        if (continuation.deadlineMillis != Act.Await.NEVER && Names.maker(vat) == store.kernel()) {
             alarms.withdraw(continuation.deadlineMillis, id);
+        } else if (continuation.deadlineMillis != Act.Await.NEVER) {
+            // It may have rung in a kernel that was merged into this one, and whose time was ahead.
+            alarms.cancel(continuation.deadlineMillis, id);
         }
         if (continuation.connection != Continuation.NO_CONNECTION) {
             connections.cancelAwaitCut(vat, continuation.connection, id);
