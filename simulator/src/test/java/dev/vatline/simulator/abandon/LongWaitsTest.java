@@ -6,6 +6,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
 import dev.vatline.simulator.programs.ShopJars;
@@ -114,6 +115,23 @@ class LongWaitsTest {
                 .clientProcess("late", "east", options -> options.named("payer"))
                 .client();
         assertThat(site.failureOf(late.list("", "", 1))).isEmpty();
+    }
+
+    @Test
+    void soIsAKeyOfAShardThatWasRetiredIntoTheLostKernel() {
+        Site site = withShortKeys();
+        String name = site.nameInShard(0);
+        site.book(name, 0);
+        List<Packed> whenOpen = List.of(message("81687768656e4f70656e"));
+        Supplier<Promise<?>> call = () -> site.client.frontDesk().callOnce(site.nameInShard(1), "same", name, whenOpen);
+        site.client.await(call.get());
+        site.amend(new Amendment.Retire(List.of(1), "south"));
+        site.world.runUntil(() -> site.world.map().isRetired(1));
+
+        assertThat(site.abandonTheSouth().notes()).anyMatch(note -> note.contains("KeyLost"));
+        site.world.run(KEY_LIFETIME.multipliedBy(2));
+
+        assertThat(site.failureOf(call.get())).isEqualTo("KeyLost");
     }
 
     private static Site withShortKeys() {
