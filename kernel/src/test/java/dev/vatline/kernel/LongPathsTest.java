@@ -28,6 +28,10 @@ class LongPathsTest {
 
     @Test
     void aLoopThatKeepsEachResultUntilTheNextGivesItsValue() {
+        assertEndsAtAnn(startLoopThatKeepsEachResult());
+    }
+
+    private long startLoopThatKeepsEachResult() {
         long bob = script.vat("bob", 1);
         script.on("go", play -> {
             if (play.number() == 0) {
@@ -38,7 +42,7 @@ class LongPathsTest {
             play.act(new Act.Save(play.self(), value("", result)));
             play.returns(result);
         });
-        assertEndsAtAnn(client.call(ann, value("go " + ROUNDS, bob)));
+        return client.call(ann, value("go " + ROUNDS, bob));
     }
 
     @Test
@@ -86,10 +90,22 @@ class LongPathsTest {
         assertThat(wide.seen).containsExactly("through");
     }
 
+    @Test
+    void andOneThatBeginsAfterALossHasBeenRepaired() {
+        script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true)));
+
+        long result = startLoopThatKeepsEachResult();
+        client.tell(result, "first");
+
+        assertThat(client.await(result)).isEqualTo(new Outcome.Reference(ann));
+        client.ask(result, "second");
+        assertThat(script.seen).containsExactly("first", "second");
+    }
+
     /** Promises that programs do hold would each send a watch along the path, which takes minutes. */
     @Test
     void aPathFailsClearlyIfTooManyOfItsPromisesMayBeHeld() {
-        script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true)));
+        script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, false)));
         script.on("again", play -> {
             if (play.number() > 0) {
                 play.tell(

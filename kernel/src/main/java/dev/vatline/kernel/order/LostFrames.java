@@ -67,6 +67,7 @@ public final class LostFrames {
             return frame;
         }
         links.strand(position);
+        places.doubtCounts(countedBy(frame));
         return switch (frame) {
             case Frame.Count count -> lacksPlace(count.target()) ? null : count;
             case Frame.Watch watch -> strand(watch);
@@ -81,6 +82,15 @@ public final class LostFrames {
                 yield new Frame.Resolve(resolve.target(), Answer.of(Errors.outcomeLost()));
             }
             default -> frame;
+        };
+    }
+
+    private static long countedBy(Frame frame) {
+        return switch (frame) {
+            case Frame.Count count -> count.target();
+            case Frame.Watch watch -> watch.target();
+            case Frame.Close close -> close.target();
+            default -> Names.NONE;
         };
     }
 

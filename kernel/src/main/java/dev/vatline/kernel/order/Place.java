@@ -74,7 +74,11 @@ final class Place {
     /** At least this many of its handles are those of forwarders. */
     long forwarders;
 
-    Place(boolean isHidden, Lineage lineage) {
+    /** How many kernels had been abandoned when it was made, or zero if one of those losses may have touched its counts. */
+    int losses;
+
+    Place(boolean isHidden, Lineage lineage, int losses) {
+        this.losses = losses;
         this.isHidden = isHidden;
         this.lineage = lineage;
     }
@@ -88,9 +92,12 @@ final class Place {
         return count <= 0 && held.isEmpty() && watchers.isEmpty();
     }
 
-    /** Whether no program can still be waiting to be told of it. A forwarder gives its handle to nobody, so this stays true. */
-    boolean isOnlyForwardedTo() {
-        return count <= forwarders;
+    /**
+     * Whether no program can still be waiting to be told of it. A forwarder gives its handle to nobody, so this stays true.
+     * Counts that have been through a loss no longer say whose they are.
+     */
+    boolean isOnlyForwardedTo(int lossesSoFar) {
+        return count <= forwarders && losses == lossesSoFar;
     }
 
     /** A forwarder takes and gives up its handle by a count. A program gives its own up so too, once it has been told. */
@@ -113,16 +120,19 @@ final class Place {
                 .number(heldBytes)
                 .number(convoy)
                 .optional(halt, Halt::write);
-        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0) {
+        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0) {
             out.name(cancelledTicket).number(tailCalls);
         }
-        if (forwarders > 0) {
+        if (forwarders > 0 || losses > 0) {
             out.number(forwarders);
+        }
+        if (losses > 0) {
+            out.number(losses);
         }
     }
 
     static Place read(Decoder in) {
-        Place place = new Place(in.flag(), Lineage.read(in));
+        Place place = new Place(in.flag(), Lineage.read(in), 0);
         place.count = in.number();
         place.held = Span.read(in);
         place.watchers = Roster.read(in, Watcher::read);
@@ -141,6 +151,7 @@ final class Place {
             place.tailCalls = in.count();
         }
         place.forwarders = in.remaining() > 0 ? in.amount() : 0;
+        place.losses = in.remaining() > 0 ? in.count() : 0;
         return place;
     }
 }

@@ -16,6 +16,7 @@ import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Places {
     private final Transit transit;
     private final Adoption adoption;
     private final FailureList failures;
+    private final Abandonments abandonments;
     private final Table<Place> places;
 
     public Places(
@@ -46,7 +48,8 @@ public final class Places {
             CLists clists,
             Transit transit,
             Adoption adoption,
-            FailureList failures) {
+            FailureList failures,
+            Abandonments abandonments) {
         this.store = store;
         this.agenda = agenda;
         this.alarms = alarms;
@@ -55,6 +58,7 @@ public final class Places {
         this.transit = transit;
         this.adoption = adoption;
         this.failures = failures;
+        this.abandonments = abandonments;
         places = store.table(Space.PLACES, Place::write, Place::read);
         held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read));
         watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
@@ -62,10 +66,18 @@ public final class Places {
 
     /** Makes a place with a count of one. */
     Place add(long promise, boolean isHidden, Lineage lineage, long cause) {
-        Place place = places.editOrAdd(promise, 0, () -> new Place(isHidden, lineage));
+        Place place = places.editOrAdd(promise, 0, () -> new Place(isHidden, lineage, abandonments.repairedLosses()));
         place.cause = cause;
         place.sinceMillis = store.timeMillis();
         return place;
+    }
+
+    /** Notes that a loss has touched a name's counts, if it is a promise with a place here. */
+    void doubtCounts(long name) {
+        Place place = Names.isPromise(name) ? edit(name) : null;
+        if (place != null) {
+            place.losses = 0;
+        }
     }
 
     void hold(long promise, Place place, Frame frame) {

@@ -77,7 +77,7 @@ public final class Protocol {
         adoption = new Adoption(store, links, handles, clists, transit, shortening, loops);
         retirement =
                 new Retirement(store, agenda, links, successors, homes, handles, clists, shortening, loops, unseen);
-        places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures);
+        places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(

@@ -183,9 +183,12 @@ final class Pruning {
         return home == store.kernel() ? lacksPlace(promise) : known.getOrDefault(promise, 0L) == RETIRED;
     }
 
-    /** After a loss, a place's counts no longer say whose they are. */
     private boolean isUnheld(@Nullable Place place) {
-        return place == null ? !isMerging() : abandonments.isEmpty() && place.isOnlyForwardedTo();
+        if (place == null) {
+            return !isMerging();
+        }
+        // Word of a stranded frame can come before word of the loss.
+        return (abandonments.isEmpty() || abandonments.losses() > 0) && place.isOnlyForwardedTo(abandonments.losses());
     }
 
     /** No two names have the same. */

@@ -145,7 +145,7 @@ public final class Repairing {
         if (Names.isPromise(name) ? protocol.places.edit(name) == null : protocol.exports.find(name) == null) {
             return;
         }
-
+        protocol.places.doubtCounts(name);
         if (weight.now() > 0) {
             tell(Fence.NONE, new Frame.Count(name, weight.now()));
         }

@@ -83,6 +83,16 @@ public final class Abandonments {
         return kernels().anyMatch(kernel -> !repairedEverywhere.contains(kernel));
     }
 
+    /** How many kernels have been abandoned. */
+    public int losses() {
+        return Math.toIntExact(kernels.size());
+    }
+
+    /** As {@link #losses}, but zero until the last repair for each of them has been made. */
+    public int repairedLosses() {
+        return repairedEverywhere.size() == losses() ? losses() : 0;
+    }
+
     public void noteRepairedEverywhere(int kernel) {
         repairedEverywhere.add(kernel);
     }
