@@ -8,6 +8,7 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** When an emptied kernel asks to merge, the map first moves its replicas to its heir's nodes (`Lodgings`), and the balancer leaves both alone from then on. A loss before that takes the retiring kernel alone, and a later one
 takes neither, unless it would have taken the heir anyway. At first that was done only where one node or one region could part them. Now it always is.
+During the merge a dead or draining node's two replicas are rebuilt on one node, a new placement waits for the pair, and the kernel follows its heir if they are parted all the same.
 
 | Option | Why not |
 |---|---|

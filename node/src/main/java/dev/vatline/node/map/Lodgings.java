@@ -5,6 +5,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.platform.wire.Retiree;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Puts an emptied kernel on its heir's nodes. During a merge neither has a whole state, so the loss of the nodes
@@ -30,6 +31,32 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
         // All at once: a group that is meant to span regions commits nothing once one of them is lost.
         draft.put(new Seat(seat.kernel(), seat.region(), heir.replicas(), leaving));
         return false;
+    }
+
+    /** Sends a merging kernel after its heir, if a move that could not wait has parted them. */
+    void reunite() {
+        for (Retiree retiree : draft.retirees.values()) {
+            if (retiree.isMerging() && Planner.isUp(draft.kernels().get(retiree.kernel()), roll)) {
+                try {
+                    var _ = arrange(retiree);
+                } catch (Objection _) {
+                    // The next plan tries again.
+                }
+            }
+        }
+    }
+
+    /** Where a replica of a merging kernel or of its heir must be rebuilt: on one of these that only the other has. */
+    Optional<Integer> partnersNode(Seat seat, List<Integer> usable) {
+        return new Retirements(draft, roll).partnerOf(seat.kernel()).stream()
+                .flatMap(partner -> draft.kernels().get(partner).replicas().stream())
+                .filter(node -> usable.contains(node) && !seat.holders().contains(node))
+                .findFirst();
+    }
+
+    /** Whether a kernel is in the middle of a merge, on either side. */
+    boolean isMerging(int kernel) {
+        return new Retirements(draft, roll).partnerOf(kernel).isPresent();
     }
 
     /** Whether a kernel has been sent to its heir's nodes. */

@@ -71,6 +71,7 @@ final class Planner {
         Planner planner = new Planner(draft, roll, measurements, rests);
         planner.evacuate();
         planner.cross();
+        planner.lodgings.reunite();
         List<Seat> untied = draft.liveSeats().stream()
                 .filter(seat -> !planner.lodgings.isTied(seat.kernel()))
                 .toList();
@@ -119,8 +120,9 @@ final class Planner {
                     && (seat.leaving().isEmpty() || !roll.isPresent(unfit.get()))
                     && canChange(seat, roll)) {
                 int from = unfit.get();
-                emptiest(draft.nodes.get(from).region(), seat.holders())
-                        .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                String region = draft.nodes.get(from).region();
+                lodgings.partnersNode(seat, usable(region))
+                        .or(() -> emptiest(region, seat.holders()).filter(to -> arrivingAt[to] < MAX_ARRIVING))
                         .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
                                 new Shift(seat, from, to),
@@ -148,7 +150,7 @@ final class Planner {
         for (Seat seat : draft.liveSeats()) {
             if (canChange(seat, roll) && !lodgings.isLodger(seat.kernel())) {
                 crossings
-                        .next(seat, isSteady(seat))
+                        .next(seat, isSteady(seat) && !lodgings.isMerging(seat.kernel()))
                         .ifPresent(crossing -> crossing.regions().stream()
                                 .flatMap(region -> emptiest(region, seat.holders()).stream())
                                 .findFirst()

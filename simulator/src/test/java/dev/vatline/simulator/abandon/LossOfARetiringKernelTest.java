@@ -7,6 +7,8 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -142,7 +144,43 @@ class LossOfARetiringKernelTest {
         }
     }
 
-    /** Returns two nodes of the retiring kernel which neither its heir nor the map has. */
+    /** The west is cut off, which keeps the merge from ending. */
+    @Test
+    void replicasThatAreRebuiltDuringAMergeStayTogether() {
+        startRetiringAmongFive(false);
+        world.runUntil(() -> world.map().isAnyMerging());
+        world.isolate("west");
+        int dead = world.map().kernel(heir).replicas().getLast();
+
+        world.node(world.map().node(dead).name()).destroy();
+        world.runUntil(() -> !world.map().kernel(heir).replicas().contains(dead));
+
+        assertThat(world.map().isAnyMerging()).isTrue();
+        assertThat(world.map().kernel(13).replicas())
+                .containsExactlyInAnyOrderElementsOf(world.map().kernel(heir).replicas());
+        world.heal();
+        world.runUntil(() -> world.map().isRetired(13));
+        assertThatTheBookIsWhole();
+    }
+
+    @Test
+    void soDoThoseOfAClusterThatIsSpreadMeanwhile() {
+        startRetiringAmongFive(false);
+        world.runUntil(() -> world.map().isAnyMerging());
+        Cut slow = world.network().freeze(world.leaderOf(4).host(), world.leaderOf(13).host());
+
+        site.amend(new Amendment.Place(Placement.SPREAD));
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(world.map().isAnyMerging()).isTrue();
+        assertThat(world.map().kernel(13).replicas())
+                .containsExactlyInAnyOrderElementsOf(world.map().kernel(heir).replicas());
+        slow.mend();
+        world.runUntil(() -> world.leaderOf(0).charter().layout().placement() == Placement.SPREAD);
+        assertThatTheBookIsWhole();
+    }
+
+    /** Returns two nodes of the retiring kernel which its heir does not have. */
     private List<Integer> startRetiringAmongFive(boolean isSpread) {
         Plan plan = World.plan().regions("east", "west", "south").nodesPerRegion(5);
         site = new Site((isSpread ? plan.spreadReplicas() : plan).start());
