@@ -1,20 +1,25 @@
-# A neighbour keeps the effects of a batch that an abandoned kernel had taken back
+# A neighbour kept the effects of a batch that an abandoned kernel had taken back
 
 **How it showed.** A vat's turn sent a call to a neighbouring kernel early, and its leader died with that batch unsaved. The next leader ran the turn again, and it called another vat instead. The neighbour was cut off from that kernel
 all the while, and the kernel was then lost and abandoned. Both vats got the call.
 
 Found by: a model that read the code.
 
-**Cause.** The neighbour cannot ask an abandoned kernel for a batch's fate, and takes it as final.
+**Cause.** The neighbour cannot ask an abandoned kernel for a batch's fate, and took it as final. Its rows are the same whether that batch was dead, or was final and confirmed to a client.
 
-**Not fixed.** The neighbour's rows are the same whether that batch was dead, or was final and confirmed to a client. So it cannot choose rightly alone.
+**Fix.** Just before a spread kernel opens under a new leader, that sends a **testament** to all three keepers: where each earlier term's early batches ended. It repeats it until the map has saved it. A keeper that does not lead holds it, in case it comes to.
+A kernel that needs an abandoned one's batch asks the map for the testament before it decides. The map takes none once the kernel is abandoned, so all get one answer.
 
-| Way | Why not |
+| Other way | Why not |
 |---|---|
 | Take such a batch as dead | It may be final, and its effects confirmed. That loses saved data in the usual case to mend a rare one. |
-| Ask the other survivors | They would have to save each peer's earlier terms' ends, from every packet. That is a new stored form and a new question, and it misses a second run that only the lost kernel's clients saw. |
-| A new leader opens only once every kernel of the old leader's region has saved the fate | This is right. But the new leader never had the batch, and cannot know who got it. So one neighbour that is down or cut off would stop every failover in its region. |
+| Ask the other survivors | They would have to save each peer's earlier terms' ends, from every packet. It misses a second run that only the lost kernel's clients saw. |
+| A new leader opens only once every kernel of the old leader's region has saved the fate | It never had the batch, and cannot know who got it. So one neighbour that is down would stop every failover in its region. |
+| It opens only once the map has saved the fate | Calls would no longer go on while the map is down. |
 
-It needs replicas in three regions, a change of leader with such a batch, a cut from the neighbour that lasts until the loss, and the loss of two of that kernel's replicas. `run_ahead = false` rules it out.
+**Cost.** Four small messages and a commit of the map for each change of a spread kernel's leader, and none on its path. A row among the keepers' for each such kernel. A kernel that has run on an abandoned one's last batches opens only once the map has answered.
 
-**Test.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` is expected to fail.
+**Still open.** It still happens if the new leader reaches neither the neighbour nor any keeper that goes on to lead, from its election until two of its three replicas are lost for good. No fix can also let that leader serve: all that
+it does is then known only to its two replicas and their clients, so the survivors see exactly what they would if it had never been elected, and then they must keep the batch. `run_ahead = false` rules it out.
+
+**Tests.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` and `whatItHadKeptIsKeptThere`. `soItIsIfTheKernelWasCutOffFromTheMapToo` is expected to fail.

@@ -3,6 +3,7 @@ package dev.vatline.node.ahead;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
+import dev.vatline.node.peer.Testament;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -40,6 +41,14 @@ public final class AheadRows {
 
     void setLastEarly(long term, long number) {
         rows.put(lastEarlyKey(term), new Encoder().number(number).finish());
+    }
+
+    /** The last terms that have such a batch, newest first. */
+    List<Testament.End> lastEnds(int most) {
+        return rows.scan(new byte[] {SPACE, LAST_EARLY}, new byte[] {SPACE, LAST_EARLY + 1}, most, true).stream()
+                .map(row -> new Testament.End(
+                        ByteBuffer.wrap(row.key()).getLong(2), Decoder.whole(row.value(), Decoder::amount)))
+                .toList();
     }
 
     /** Oldest first. */

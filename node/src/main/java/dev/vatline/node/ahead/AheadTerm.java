@@ -3,9 +3,12 @@ package dev.vatline.node.ahead;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.MergeProgress;
 import dev.vatline.log.Leadership;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.Sender;
+import dev.vatline.node.peer.Testament;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.stream.Stream;
 final class AheadTerm {
     private static final long TICK_NANOS = 25_000_000;
     private static final long ASK_AGAIN_MILLIS = 100;
+    private static final long TESTIFY_AGAIN_NANOS = 1_000_000_000;
 
     /** After trouble, it does not run ahead for this long. */
     private static final long PAUSE_MILLIS = 1_000;
@@ -38,6 +42,7 @@ final class AheadTerm {
     private long promptMillis;
     private boolean isOpen;
     private boolean isTicking;
+    private boolean isWitnessed;
     private boolean hasEnded;
 
     AheadTerm(
@@ -95,6 +100,15 @@ final class AheadTerm {
         useRows(() -> rollback.recall(oldTerm));
     }
 
+    void take(Testament testament) {
+        rollback.take(testament);
+        advance();
+    }
+
+    void witnessed(long ofTerm) {
+        isWitnessed |= ofTerm == term;
+    }
+
     /** Returns the number of the present batch if it may send to a kernel early, and otherwise {@link LinkPacket#FINAL}. */
     long sendEarly(int receiver) {
         if (!neighbours.has(receiver) || isRetiring()) {
@@ -134,10 +148,21 @@ final class AheadTerm {
     private void rollBack() {
         isOpen = rollback.advance();
         if (isOpen) {
+            if (term > 1 && finality.isSpread()) {
+                testify(rollback.testament());
+            }
             host.open(finality);
         } else {
             ask(rollback.awaited());
             keepTicking();
+        }
+    }
+
+    /** The kernel does not wait for the answer, since calls must go on while the keepers are down. */
+    private void testify(Testament testament) {
+        if (!isWitnessed && !hasEnded) {
+            fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, testament));
+            loop.schedule(TESTIFY_AGAIN_NANOS, () -> testify(testament));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node.ahead;
 
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
@@ -87,10 +88,18 @@ final class Fates {
         }
     }
 
-    /** Asks every replica of the batch's kernel, since its leader may be gone. */
+    /** Asks every replica of the batch's kernel, since its leader may be gone. For one that is abandoned, it asks the keepers. */
     void ask(BatchId batch) {
+        if (isAbandoned(batch.kernel())) {
+            tellKeepers(new PeerMessage.AskTestament(Charter.KEEPERS, kernel, batch.kernel()));
+            return;
+        }
         Inquiry inquiry = new Inquiry(batch.kernel(), kernel, batch.term(), batch.number());
         holders(batch.kernel()).forEach(node -> post.send(node, Lane.LINKS, inquiry, false));
+    }
+
+    void tellKeepers(PeerMessage message) {
+        holders(Charter.KEEPERS).forEach(node -> post.send(node, Lane.LINKS, message, false));
     }
 
     void take(int node, Inquiry inquiry) {
@@ -140,6 +149,10 @@ final class Fates {
     boolean isGone(int other) {
         List<Seat> seats = self.map().kernels();
         return other < seats.size() && seats.get(other).isGone();
+    }
+
+    boolean isAbandoned(int other) {
+        return isGone(other) && !isRetiring(other);
     }
 
     private Known of(int owner, long term) {

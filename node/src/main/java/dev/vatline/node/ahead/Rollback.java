@@ -2,6 +2,7 @@ package dev.vatline.node.ahead;
 
 import dev.vatline.log.Leadership;
 import dev.vatline.node.ahead.AheadRows.Undo;
+import dev.vatline.node.peer.Testament;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,9 +16,13 @@ import java.util.stream.Stream;
  *
  * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. A retired one had stopped running ahead,
  * and whatever needed a dead batch of its was undone before it left. An abandoned one's batches may already have had effects
- * elsewhere, unless one of their {@link Causes} is dead, so those are asked for instead. Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
+ * elsewhere, unless its {@link Testament} calls them dead or one of their {@link Causes} is, so those are asked for instead.
+ * Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
  */
 final class Rollback {
+    /** A testament speaks of at most this many terms that ran ahead. */
+    private static final int MOST_ENDS = 1_024;
+
     private final Leadership log;
     private final long term;
     private final Fates fates;
@@ -25,6 +30,8 @@ final class Rollback {
 
     /** The kernels that were seen to be gone, and whether this replica has been confirmed as leader since. */
     private final Map<Integer, Boolean> gone = new HashMap<>();
+
+    private final Map<Integer, Testament> testaments = new HashMap<>();
 
     private List<Undo> undos;
 
@@ -50,7 +57,7 @@ final class Rollback {
         while (finals < undos.size() && isFinal(undos.get(finals))) {
             finals++;
         }
-        if (finals == undos.size() || premisesOf(undos.get(finals)).anyMatch(fates::isDead)) {
+        if (finals == undos.size() || premisesOf(undos.get(finals)).anyMatch(this::isDead)) {
             undoTheRest(oldTerm);
         }
         recall(oldTerm);
@@ -82,6 +89,18 @@ final class Rollback {
         }
     }
 
+    /** Takes the keepers' word on an abandoned kernel. */
+    void take(Testament testament) {
+        testaments.put(testament.kernel(), testament);
+    }
+
+    /** This kernel's own, once it may be opened. */
+    Testament testament() {
+        List<Testament.End> ends = rows.lastEnds(MOST_ENDS);
+        return new Testament(
+                fates.kernel, ends.size() < MOST_ENDS ? 0 : ends.getLast().term(), term, ends);
+    }
+
     private boolean isFinal(Undo undo) {
         return undo.number() <= fates.finalThrough(undo.term())
                 || premisesOf(undo).allMatch(this::countsAsFinal);
@@ -95,7 +114,16 @@ final class Rollback {
     }
 
     private boolean countsAsFinal(BatchId need) {
-        return fates.isFinal(need) || (gone.getOrDefault(need.kernel(), false) && !fates.isDead(need));
+        return fates.isFinal(need)
+                || (gone.getOrDefault(need.kernel(), false)
+                        && (testaments.containsKey(need.kernel()) || !fates.isAbandoned(need.kernel()))
+                        && !isDead(need));
+    }
+
+    private boolean isDead(BatchId need) {
+        Testament testament = testaments.get(need.kernel());
+        return fates.isDead(need)
+                || (testament != null && !fates.isFinal(need) && testament.isDead(need.term(), need.number()));
     }
 
     /** Undoes the dead batches in one commit. The kernel can open at once, since its own batches come after that one. */

@@ -4,8 +4,10 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Output;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.Inquiry;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.PeerMessage.Notice;
@@ -41,6 +43,7 @@ public final class RunAhead {
     private final long undoBytes;
     private final Fates fates;
     private final FollowerFinality following;
+    private final Notary notary;
     private @Nullable AheadTerm leading;
 
     public RunAhead(int kernel, Loop loop, Self self, PeerRouter peers, LogTuning tuning) {
@@ -50,6 +53,7 @@ public final class RunAhead {
         undoBytes = 2L * tuning.partBytes();
         fates = new Fates(kernel, self, peers.channels()::send);
         following = new FollowerFinality(fates, peers.releases()::release);
+        notary = new Notary(loop, self, peers.channels()::send);
     }
 
     /** Has the host open its kernel, at once or when the batches of earlier leaders are decided. */
@@ -58,7 +62,13 @@ public final class RunAhead {
         leading.advance();
     }
 
+    /** For the keepers' replica, once the map has been started on the same leadership. */
+    public void leadKeepers(Leadership log) {
+        notary.lead(log);
+    }
+
     public void deposed() {
+        notary.deposed();
         if (leading != null) {
             leading.end();
             leading = null;
@@ -97,6 +107,17 @@ public final class RunAhead {
             leading.recall(inquiry.term());
         }
         fates.take(sender.node(), inquiry);
+    }
+
+    public void take(Sender sender, PeerMessage.OfTestaments message) {
+        switch (message) {
+            case PeerMessage.AskTestament question -> notary.take(sender.node(), question);
+            case PeerMessage.Testified it
+            when it.group() == Charter.KEEPERS -> notary.take(sender.node(), it.testament());
+            case PeerMessage.Testified it when leading != null -> leading.take(it.testament());
+            case PeerMessage.Witnessed it when leading != null -> leading.witnessed(it.term());
+            case PeerMessage.Testified _, PeerMessage.Witnessed _ -> {}
+        }
     }
 
     /** On a follower, once the batch that the leader sent this with is stored. */

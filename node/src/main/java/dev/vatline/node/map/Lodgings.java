@@ -48,10 +48,11 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
 
     /** Where a replica of a merging kernel or of its heir must be rebuilt: on one of these that only the other has. */
     Optional<Integer> partnersNode(Seat seat, List<Integer> usable) {
-        return new Retirements(draft, roll).partnerOf(seat.kernel()).stream()
-                .flatMap(partner -> draft.kernels().get(partner).replicas().stream())
-                .filter(node -> usable.contains(node) && !seat.holders().contains(node))
-                .findFirst();
+        return new Retirements(draft, roll)
+                .partnerOf(seat.kernel()).stream()
+                        .flatMap(partner -> draft.kernels().get(partner).replicas().stream())
+                        .filter(node -> usable.contains(node) && !seat.holders().contains(node))
+                        .findFirst();
     }
 
     /** Whether a kernel is in the middle of a merge, on either side. */

@@ -120,6 +120,18 @@ public sealed interface PeerMessage {
     /** Kernel {@code from} asks for a {@link Notice} that decides one of the group's batches. */
     record Inquiry(int group, int from, long term, long number) implements ForGroup {}
 
+    /** Between a kernel and the keepers. */
+    sealed interface OfTestaments extends ForGroup {}
+
+    /** From a kernel's new leader to the keepers, or from them to a kernel that has asked. */
+    record Testified(int group, Testament testament) implements OfTestaments {}
+
+    /** The keepers have saved the testament of this term. */
+    record Witnessed(int group, long term) implements OfTestaments {}
+
+    /** Kernel {@code from} asks the keepers for an abandoned kernel's testament. */
+    record AskTestament(int group, int from, int lost) implements OfTestaments {}
+
     /**
      * One packet between a group's replicas.
      *
@@ -266,6 +278,10 @@ public sealed interface PeerMessage {
                 out.tag(Tags.INQUIRY).number(inquiry.group).number(inquiry.from);
                 out.number(inquiry.term).number(inquiry.number);
             }
+            case Testified(int group, Testament testament) ->
+                testament.write(out.tag(45).number(group));
+            case Witnessed(int group, long term) -> out.tag(46).number(group).number(term);
+            case AskTestament it -> out.tag(47).number(it.group).number(it.from).number(it.lost);
             case Replication(int group, long serial, byte[] packet) ->
                 out.tag(Tags.REPLICATION).number(group).number(serial).bytes(packet);
             case ReplicationCopy copy -> {
@@ -359,6 +375,9 @@ public sealed interface PeerMessage {
             case Tags.NOTICE ->
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
             case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());
+            case 45 -> new Testified(in.count(), Testament.read(in));
+            case 46 -> new Witnessed(in.count(), in.amount());
+            case 47 -> new AskTestament(in.count(), in.count(), in.count());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
             case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());

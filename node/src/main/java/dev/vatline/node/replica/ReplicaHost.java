@@ -185,6 +185,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
             case PeerMessage.Notice notice -> ahead.take(notice);
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
+            case PeerMessage.OfTestaments word -> ahead.take(sender, word);
             case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -387,6 +388,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
                 mapLeader = leaders.startMap(granted);
+                ahead.leadKeepers(granted);
                 started();
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;

@@ -6,12 +6,12 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -147,7 +147,9 @@ class LossOfARetiringKernelTest {
     /** The west is cut off, which keeps the merge from ending. */
     @Test
     void replicasThatAreRebuiltDuringAMergeStayTogether() {
-        startRetiringAmongFive(false);
+        int retiring = 14;
+        startAmongFive(false);
+        site.amend(new Amendment.Retire(List.of(retiring), ""));
         world.runUntil(() -> world.map().isAnyMerging());
         world.isolate("west");
         int dead = world.map().kernel(heir).replicas().getLast();
@@ -156,10 +158,10 @@ class LossOfARetiringKernelTest {
         world.runUntil(() -> !world.map().kernel(heir).replicas().contains(dead));
 
         assertThat(world.map().isAnyMerging()).isTrue();
-        assertThat(world.map().kernel(13).replicas())
+        assertThat(world.map().kernel(retiring).replicas())
                 .containsExactlyInAnyOrderElementsOf(world.map().kernel(heir).replicas());
         world.heal();
-        world.runUntil(() -> world.map().isRetired(13));
+        world.runUntil(() -> world.map().isRetired(retiring));
         assertThatTheBookIsWhole();
     }
 
@@ -167,7 +169,8 @@ class LossOfARetiringKernelTest {
     void soDoThoseOfAClusterThatIsSpreadMeanwhile() {
         startRetiringAmongFive(false);
         world.runUntil(() -> world.map().isAnyMerging());
-        Cut slow = world.network().freeze(world.leaderOf(4).host(), world.leaderOf(13).host());
+        Cut slow = world.network()
+                .freeze(world.leaderOf(4).host(), world.leaderOf(13).host());
 
         site.amend(new Amendment.Place(Placement.SPREAD));
         world.run(Duration.ofSeconds(2));
@@ -180,13 +183,17 @@ class LossOfARetiringKernelTest {
         assertThatTheBookIsWhole();
     }
 
-    /** Returns two nodes of the retiring kernel which its heir does not have. */
-    private List<Integer> startRetiringAmongFive(boolean isSpread) {
+    private void startAmongFive(boolean isSpread) {
         Plan plan = World.plan().regions("east", "west", "south").nodesPerRegion(5);
         site = new Site((isSpread ? plan.spreadReplicas() : plan).start());
         world = site.world;
         heir = 10;
         site.client.await(site.book("book", heir).write("first"));
+    }
+
+    /** Returns two nodes of the retiring kernel which its heir does not have. */
+    private List<Integer> startRetiringAmongFive(boolean isSpread) {
+        startAmongFive(isSpread);
         List<Integer> own = world.map().kernel(13).replicas().stream()
                 .filter(node -> !world.map().kernel(heir).replicas().contains(node))
                 .limit(2)
@@ -203,7 +210,9 @@ class LossOfARetiringKernelTest {
         world.run(Duration.ofSeconds(15));
         List<Integer> lost = world.map().liveKernels().stream()
                 .map(ClusterMap.Seat::kernel)
-                .filter(kernel -> world.nodes().stream().noneMatch(node -> node.isUp() && node.drivers().stream().anyMatch(driver -> driver.id() == kernel)))
+                .filter(kernel -> world.nodes().stream()
+                        .noneMatch(node ->
+                                node.isUp() && node.drivers().stream().anyMatch(driver -> driver.id() == kernel)))
                 .toList();
         assertThat(lost).doesNotContain(heir);
         site.amend(new Amendment.Abandon(lost, ""));

@@ -225,37 +225,39 @@ class RunAheadTest {
                 .isEqualTo(1);
     }
 
-    /** The turn runs again under a new leader and visits another station, while kernel 5 is cut off from kernel 4. */
+    @Test
+    void whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour() {
+        assertThatATakenBackVisitIsUndone(0, hostsOf(5));
+    }
+
+    /** The keepers share kernel 3's nodes. */
     @Test
     @ExpectedToFail("only the abandoned kernel knew that the batch was dead, so its neighbour takes it as final")
-    void whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour() {
+    void soItIsIfTheKernelWasCutOffFromTheMapToo() {
+        assertThatATakenBackVisitIsUndone(1, hostsOf(3, 5));
+    }
+
+    /** Kernel 5 never hears that the batch was final, and the new leader's testament names its term. */
+    @Test
+    void whatItHadKeptIsKeptThere() {
         warm();
-        Station east = create(client, 0);
         SimulatedNode first = world.leaderOf(4);
         List<SimulatedNode> doomed = holdersOf(4);
-        var _ = client.await(west.get(1).visitEither(0, west.get(2), east));
-        world.settle();
-        Cut lost = loseNextBatchOf(4);
-        var answer = west.get(1).visitEither(world.now().toEpochMilli() + 500, west.get(2), east);
-        world.run(Duration.ofMillis(100));
-        world.network()
-                .partition(
-                        doomed.stream().map(SimulatedNode::host).toList(),
-                        holdersOf(5).stream().map(SimulatedNode::host).toList());
+        var _ = west.get(1).visit(west.subList(2, 3));
+        world.run(Duration.ofMillis(60));
+        world.network().partition(hostsOf(4), hostsOf(5));
+        Cut cut = world.network().partition(hostsOf(3), hostsOf(5));
+        world.run(Duration.ofMillis(300));
         first.crash();
-        world.run(Duration.ofSeconds(1));
-        lost.mend();
         first.restart();
-        assertThat(client.await(answer)).as("the visits in the east").isEqualTo(2);
+        world.run(Duration.ofSeconds(7));
+        assertThat(reportOf(5).problem()).contains("kernel 4 had not yet saved");
         doomed.forEach(SimulatedNode::destroy);
-        world.run(Duration.ofSeconds(12));
+        cut.mend();
 
-        AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
-        assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
+        abandonKernel4(doomed);
 
-        assertThat(client.await(west.get(2).visits()))
-                .as("only the warming visit")
-                .isEqualTo(1);
+        assertThat(client.await(west.get(2).visits())).isEqualTo(2);
     }
 
     @Test
@@ -282,6 +284,51 @@ class RunAheadTest {
             List<Rows.Row> rows = world.rows(kernel).scan(new byte[] {-2}, new byte[] {-2, -1}, 100, false);
             assertThat(rows).hasSize(1).allMatch(AheadRows::owns);
         }
+    }
+
+    /** Kernel 4's turn runs again under a new leader and visits a station in the east, while it is cut off from kernel 5. */
+    private void assertThatATakenBackVisitIsUndone(int eastKernel, List<Host> cutOff) {
+        warm();
+        Client caller = world.clientProcess("caller", "east", options -> options.onKernel(eastKernel))
+                .client();
+        Station east = create(caller, eastKernel);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        Station neighbour = caller.await(caller.lookup("station-5", Station.class));
+        SimulatedNode first = world.leaderOf(4);
+        var _ = caller.await(sender.visitEither(0, neighbour, east));
+        world.settle();
+        Cut lost = loseNextBatchOf(4);
+        var answer = sender.visitEither(world.now().toEpochMilli() + 500, neighbour, east);
+        world.run(Duration.ofMillis(100));
+        List<SimulatedNode> doomed = holdersOf(4);
+        world.network().partition(hostsOf(4), cutOff);
+        first.crash();
+        world.run(Duration.ofSeconds(1));
+        lost.mend();
+        first.restart();
+        assertThat(caller.await(answer)).as("the visits in the east").isEqualTo(2);
+
+        abandonKernel4(doomed);
+
+        assertThat(client.await(west.get(2).visits()))
+                .as("only the warming visit")
+                .isEqualTo(1);
+    }
+
+    /** Kernels 1 and 7 have the same nodes. */
+    private void abandonKernel4(List<SimulatedNode> holders) {
+        holders.forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(12));
+        AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
+        assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
+    }
+
+    private List<Host> hostsOf(int... kernels) {
+        return IntStream.of(kernels)
+                .boxed()
+                .flatMap(kernel -> holdersOf(kernel).stream())
+                .map(SimulatedNode::host)
+                .toList();
     }
 
     private static Duration timeTenHops(World world, Client client, List<Station> stations) {
