@@ -71,6 +71,10 @@ public final class Disk {
         shell("cp", "-Rp", folder.toString(), to.toString());
     }
 
+    static void move(Path folder, Path to) {
+        shell("mv", folder.toString(), to.toString());
+    }
+
     static void delete(Path folder) {
         shell("rm", "-rf", folder.toString());
     }

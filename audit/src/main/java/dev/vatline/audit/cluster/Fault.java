@@ -1,6 +1,7 @@
 package dev.vatline.audit.cluster;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
@@ -50,6 +51,23 @@ public record Fault(String name, Runnable inflict, Runnable mend) {
             Disk.delete(old);
         };
         return new Fault("old disk " + name, inflict, () -> cluster.control("restart " + name));
+    }
+
+    /** The nodes restart as if their volumes were not mounted. The real folders then hide whatever they wrote. */
+    public static Fault unmounted(Cluster cluster, List<String> names) {
+        String all = String.join(" ", names);
+        List<Path> folders = names.stream().map(name -> cluster.node(name).data()).toList();
+        Runnable inflict = () -> {
+            cluster.control("kill " + all);
+            folders.forEach(data -> Disk.move(data, data.resolveSibling("unmounted")));
+            cluster.control("restart " + all);
+        };
+        Runnable mend = () -> {
+            cluster.control("destroy " + all);
+            folders.forEach(data -> Disk.move(data.resolveSibling("unmounted"), data));
+            cluster.control("restart " + all);
+        };
+        return new Fault("unmount " + all, inflict, mend);
     }
 
     /** The node restarts with its clock off by an offset such as {@code +1h}. */

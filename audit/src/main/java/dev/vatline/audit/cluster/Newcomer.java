@@ -98,7 +98,7 @@ public final class Newcomer {
     }
 
     /** Below the ports of local clusters and of outgoing connections, which could take it while its node is down. */
-    private static String freeAddress() {
+    static String freeAddress() {
         return "127.0.0.1:"
                 + IntStream.range(9_300, 10_000)
                         .filter(Newcomer::claim)

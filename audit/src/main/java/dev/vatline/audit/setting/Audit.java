@@ -23,6 +23,7 @@ public final class Audit {
             new Placements(),
             new OneReplica(),
             new Membership(),
+            new ForgottenPasts(),
             new FewerKernels(),
             new Backups(),
             new Backlog(),

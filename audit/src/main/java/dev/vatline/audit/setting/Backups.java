@@ -79,7 +79,7 @@ final class Backups implements Setting {
     public void conclude(Stage stage) {
         for (BackupDrill drill : complete) {
             Cluster restored = drill.finishInRestoredCluster();
-            Run.checkLogs(restored, stage.verdict);
+            Run.checkLogs(restored, this, stage.verdict);
             restored.stop(stage.verdict.violated().isEmpty());
             drill.checkDamageIsFound();
         }

@@ -5,6 +5,7 @@ import dev.vatline.audit.cluster.Faults;
 import dev.vatline.audit.trial.LargeValueTrial;
 import dev.vatline.audit.trial.MoveTrial;
 import dev.vatline.audit.trial.OrderTrial;
+import dev.vatline.audit.trial.SettledValueTrial;
 import dev.vatline.audit.trial.Stage;
 import dev.vatline.audit.trial.Trial;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class LargeValues implements Setting {
     @Override
     public List<Trial> trials() {
         List<Trial> trials = new ArrayList<>(Collections.nCopies(6, new LargeValueTrial(3 << 20)));
+        trials.addAll(Collections.nCopies(2, SettledValueTrial::run));
         trials.addAll(Collections.nCopies(4, OrderTrial::run));
         trials.addAll(Collections.nCopies(2, MoveTrial::run));
         return trials;

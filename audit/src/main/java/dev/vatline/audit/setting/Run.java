@@ -61,16 +61,16 @@ final class Run {
         attempt(() -> setting.conclude(stage));
         return Waiting.start(() -> {
             attempt(() -> judge(stage));
-            checkLogs(cluster, verdict);
+            checkLogs(cluster, setting, verdict);
             writeViolations();
             cluster.stop(verdict.violated().isEmpty());
         });
     }
 
-    static void checkLogs(Cluster cluster, Verdict verdict) {
+    static void checkLogs(Cluster cluster, Setting setting, Verdict verdict) {
         for (Node node : cluster.everyNode()) {
             List<String> errors =
-                    node.log().lines().filter(line -> line.contains("] ERROR ")).toList();
+                    node.log().lines().filter(line -> line.contains("] ERROR ") && !setting.isDue(line)).toList();
             verdict.check(Claim.NO_HIDDEN_FAILURE, errors.isEmpty(), () -> node.folder() + " logged " + errors);
         }
     }

@@ -42,6 +42,11 @@ interface Setting {
         return true;
     }
 
+    /** Whether a line of a node's log is an error that this setting's faults must cause. */
+    default boolean isDue(String error) {
+        return false;
+    }
+
     /** Each runs over and over, on a thread of its own. */
     default List<Trial> trials() {
         List<Trial> trials = new ArrayList<>(Collections.nCopies(16, OrderTrial::run));

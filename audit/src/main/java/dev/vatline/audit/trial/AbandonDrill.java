@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 public final class AbandonDrill {
     private static final int MOVED_IN = 4;
     private static final int MOVED_OUT = 7;
+    private static final int PASSED_THROUGH = 2;
+    private static final int CAME_BACK = 3;
     private static final List<Integer> LOST = List.of(MOVED_IN, 6, 8);
     private static final List<Integer> SAFE = List.of(0, 1, 2, 3, 5);
     private static final int SENDERS = 24;
@@ -49,6 +51,8 @@ public final class AbandonDrill {
         MoveTrial.move(stage, Stage.actorName(MOVED_OUT), 1);
         MoveTrial.move(stage, Stage.actorName(MOVED_IN), 8);
         stage.unmovable.add(Stage.actorName(MOVED_OUT));
+        Target passenger = moveThrough(PASSED_THROUGH, 6, 5);
+        Target returner = moveThrough(CAME_BACK, 8, CAME_BACK);
         expect("the exit code while the region is alive", 1, abandon().exitCode());
 
         LostKeyDrill keys = new LostKeyDrill(stage, random, 6);
@@ -70,6 +74,9 @@ public final class AbandonDrill {
         cluster.launcher.run("abandon", "--renew", "--forget-keys", "--yes");
         keys.repeatOnceForgotten();
         expect("the notes of a vat that had moved away", 1, stage.await(keepsake.take(Note.numbered(1, 0))));
+        for (Target target : List.of(passenger, returner)) {
+            expect("the notes of a vat that had moved in and out", 2, stage.await(target.take(Note.numbered(2, 0))));
+        }
         stage.replaceActors(LOST, random);
         for (int actor = 0; actor < stage.cast.size(); actor++) {
             Actor named = stage.settled(stage.client.lookup(Stage.actorName(actor), Actor.class));
@@ -79,6 +86,16 @@ public final class AbandonDrill {
         for (String type : List.of("Abandoned", "Stranded")) {
             cluster.launcher.run("failures", "--dismiss", "all", "--type", type);
         }
+    }
+
+    /** Moves an actor to a kernel that will be lost, and on to another. Its target is made in the first, and has a note from each. */
+    private Target moveThrough(int actor, int lost, int safe) {
+        MoveTrial.move(stage, Stage.actorName(actor), lost);
+        Target target = stage.settled(stage.cast.get(actor).newTarget(Optional.empty()));
+        stage.await(target.take(Note.numbered(0, 0)));
+        MoveTrial.move(stage, Stage.actorName(actor), safe);
+        stage.await(target.take(Note.numbered(1, 0)));
+        return target;
     }
 
     private void loseAndAbandon(LostKeyDrill keys) {

@@ -41,6 +41,25 @@ public final class Strongroom extends Durable<VaultSteps> implements Vault, Vaul
     }
 
     @Override
+    public Promise<Integer> share(Promise<byte[]> array, Vault next, int calls) {
+        return after(array).handOut(array, next, calls);
+    }
+
+    @Override
+    public Promise<Integer> handOut(Promise<byte[]> array, Vault next, int calls) {
+        for (int call = 1; call < calls; call++) {
+            var _ = next.inspect(array);
+        }
+        return next.inspect(array);
+    }
+
+    @Override
+    public Promise<Integer> inspect(Promise<byte[]> array) {
+        marks.add(Mark.of(array.get()));
+        return Promise.of(marks.size() - 1);
+    }
+
+    @Override
     public Promise<byte[]> fetch(int position) {
         return Promise.of(Objects.requireNonNull(arrays.get(position)));
     }

@@ -34,6 +34,12 @@ public interface Vault extends Remote {
     /** Once there is room, sends on the array at a position, and then an empty one. */
     Promise<Integer> pass(int position, Vault next);
 
+    /** Once an array has come, passes its settled promise on in so many calls of one turn. */
+    Promise<Integer> share(Promise<byte[]> array, Vault next, int calls);
+
+    /** Notes the array of a promise that must have settled, and returns the note's position. */
+    Promise<Integer> inspect(Promise<byte[]> array);
+
     Promise<byte[]> fetch(int position);
 
     /** The arrays as they were when they came. */

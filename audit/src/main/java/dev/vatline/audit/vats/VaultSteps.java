@@ -4,4 +4,6 @@ import dev.vatline.api.Promise;
 
 interface VaultSteps {
     Promise<Integer> send(int position, Vault next);
+
+    Promise<Integer> handOut(Promise<byte[]> array, Vault next, int calls);
 }
