@@ -7,8 +7,8 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cause.** A group whose voters span regions commits nothing in one region alone. That is meant for spread kernels, and it also held for the map. Replacing the dead replica takes a commit of the map.
 
-**Fix.** While one region has most of its replicas, the map commits by a plain majority.
+**Fix.** While one region has most of its replicas, the map can commit by a plain majority. The first form of this [could lose confirmed changes](bug-map-in-two-regions-waits-after-a-cut.md).
 
-**Cost.** If that region is destroyed, the third replica may lack the last changes. And `override map` then needs one of the two lost nodes started again, even empty, as after any loss of two replicas of three.
+**Cost.** If that region is destroyed, `override map` needs one of the two lost nodes started again, even empty, as after any loss of two replicas of three.
 
 **Test.** `MapInTwoRegionsTest`.

@@ -21,6 +21,11 @@ public interface Leadership {
     /** Whether the voters are in several regions, so that a commit takes a round trip between two. */
     boolean isSpread();
 
+    /** Whether a follower in another region answers, and has synced all that has committed. */
+    default boolean hasCopyElsewhere() {
+        return false;
+    }
+
     /**
      * The follower that would learn of the next commit in the region of {@code destination}, sooner than this leader could
      * tell it. {@link Replica#NOBODY} if there is none.

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class Leading implements Leadership, Rows {
     private final LogWriter writer;
     private final ReplicaRows store;
     private final ReleaseSender releases;
+    private final IntPredicate isElsewhere;
     private final long backlogBytes;
     private final Runnable onProposed;
     private final BatchWriter batch;
@@ -54,7 +56,13 @@ final class Leading implements Leadership, Rows {
     private boolean isHeld;
     private boolean hasEnded;
 
-    Leading(FollowerFeed.Source source, LeaderState leader, ReleaseSender releases, Runnable onProposed) {
+    Leading(
+            FollowerFeed.Source source,
+            LeaderState leader,
+            ReleaseSender releases,
+            IntPredicate isElsewhere,
+            Runnable onProposed) {
+        this.isElsewhere = isElsewhere;
         this.releases = releases;
         this.scope = source.scope();
         this.leader = leader;
@@ -97,6 +105,13 @@ final class Leading implements Leadership, Rows {
     @Override
     public boolean isSpread() {
         return releases.isSpread();
+    }
+
+    @Override
+    public boolean hasCopyElsewhere() {
+        return leader.followers().stream()
+                .filter(follower -> isElsewhere.test(follower.member()) && !follower.isSilent())
+                .anyMatch(follower -> follower.syncedIndex() >= writer.commitIndex());
     }
 
     @Override

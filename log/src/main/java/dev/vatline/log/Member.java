@@ -254,7 +254,7 @@ final class Member {
                 : ReplicaStatus.Role.CATCHING_UP;
         return new ReplicaStatus(
                 term != null && term.isLeading() ? ReplicaStatus.Role.LEADER : follower,
-                isStranded() ? "its peers had entries that it lacks, and no leader is supplying them" : "",
+                problem(),
                 List.of(),
                 raft.term(),
                 raft.leader(),
@@ -287,6 +287,13 @@ final class Member {
     void skipTerms(int after) {
         raft.skipTo(Pledge.termAfterOverride(Math.max(after, raft.term()), context.self()));
         advance();
+    }
+
+    private String problem() {
+        if (term != null && term.isStuck()) {
+            return "it was elected, but cannot commit, since too few replicas are saving its entries";
+        }
+        return isStranded() ? "its peers had entries that it lacks, and no leader is supplying them" : "";
     }
 
     /** Whether it is waiting for entries that only an absent peer has. */

@@ -143,6 +143,11 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void setMayCommitInOneRegion(boolean may) {
+        context.wishes().setMayCommitInOneRegion(may);
+    }
+
+    @Override
     public void setLeaving(List<Integer> members) {
         context.wishes().setLeaving(members);
     }

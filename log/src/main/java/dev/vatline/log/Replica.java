@@ -42,6 +42,11 @@ public interface Replica {
         default boolean isPaused(int member) {
             return false;
         }
+
+        /** Whether any node of a member's region has just been heard. It is only a hint. */
+        default boolean isRegionHeard(int member) {
+            return true;
+        }
     }
 
     /** Is called on the loop, and never from within a call to {@link Leadership} or its rows. */
@@ -74,6 +79,11 @@ public interface Replica {
             @Override
             public boolean isPaused(int member) {
                 return transport.isPaused(member);
+            }
+
+            @Override
+            public boolean isRegionHeard(int member) {
+                return transport.isRegionHeard(member);
             }
         };
         RandomGenerator random = new SplittableRandom(identity.seed());
@@ -114,6 +124,12 @@ public interface Replica {
 
     /** States each member's region, by its number. Where the voters span regions, so does every commit. */
     void setRegions(List<String> regions);
+
+    /**
+     * States whether a region that is meant to have most of the members may commit alone, once no follower elsewhere has kept
+     * up for a second. The leader must then ask {@link Leadership#hasCopyElsewhere} before it calls anything safe.
+     */
+    void setMayCommitInOneRegion(boolean may);
 
     /** Names the members that the group is moving away from. They may still have its only history. */
     void setLeaving(List<Integer> members);

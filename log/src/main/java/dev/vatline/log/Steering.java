@@ -267,13 +267,17 @@ final class Steering {
         });
     }
 
-    /** A group that is meant to span regions must not be left with two voters in one of them. */
+    /**
+     * A group that is meant to span regions must not be left with two voters in one of them. One that may commit there makes
+     * an exception for a dead node, but not for a silent region, whose vote it may need after the heal.
+     */
     private boolean keepsTwoRegions(FollowerProgress leaver, Members members) {
         List<Integer> voters = members.without(members.index(), leaver.member()).voters();
         return voters.size() > 2
                 || voters.equals(members.voters())
                 || desired.spanRegions(voters)
-                || !desired.spanRegions(desired.members());
+                || !desired.spanRegions(desired.members())
+                || (desired.mayCommitInOneRegion() && peers.isRegionHeard(leaver.member()));
     }
 
     private void handOver(Optional<FollowerProgress> candidate) {

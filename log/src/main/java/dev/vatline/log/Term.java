@@ -18,6 +18,12 @@ final class Term {
     /** A follower that has been silent for this long no longer holds back the trimming of the log. */
     private static final long FORGOTTEN_TICKS = TimeUnit.SECONDS.toNanos(10) / Timing.TICK_NANOS;
 
+    /** A group that may commit in one region does so once no voter elsewhere has kept up for this long. */
+    private static final int ALONE_TICKS = 10;
+
+    /** A leader whose entries have waited this long says so. */
+    private static final long STUCK_TICKS = TimeUnit.SECONDS.toNanos(5) / Timing.TICK_NANOS;
+
     private final int self;
     private final DesiredMembers desired;
     private final FollowerFeed.Source source;
@@ -33,6 +39,10 @@ final class Term {
     /** Whether all the wanted members are in one region. Commits then wait for no other, whose last voter may be dead. */
     private boolean isGathering;
 
+    private long aloneTicks;
+    private long stuckTicks;
+    private long lastCommitIndex;
+
     Term(int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader) {
         this.self = self;
         this.desired = desired;
@@ -41,7 +51,7 @@ final class Term {
         this.writer = source.writer();
         releases = new ReleaseSender(self, leader, writer, source.peers(), desired);
         absentFounder = new AbsentFounder(desired, leader, writer);
-        leader.setElsewhere(member -> !isGathering && desired.areApart(self, member));
+        leader.setElsewhere(member -> !isGathering && !goesOnAlone() && desired.areApart(self, member));
     }
 
     int number() {
@@ -65,12 +75,17 @@ final class Term {
         return leading == null ? 0 : leading.commits();
     }
 
+    /** Whether it has entries, and none has committed for some seconds. */
+    boolean isStuck() {
+        return stuckTicks >= STUCK_TICKS;
+    }
+
     boolean mayLead() {
         return !absentFounder.isAwaited();
     }
 
     Leadership lead() {
-        leading = new Leading(source, leader, releases, this::replicate);
+        leading = new Leading(source, leader, releases, member -> desired.areApart(self, member), this::replicate);
         steering = new Steering(self, desired, source, leader, leading);
         return leading;
     }
@@ -84,6 +99,11 @@ final class Term {
     }
 
     void tick() {
+        aloneTicks = desired.mayCommitInOneRegion() && !isFollowedElsewhere() ? aloneTicks + 1 : 0;
+        boolean isWaiting = writer.commitIndex() == lastCommitIndex
+                && lastCommitIndex < writer.log().lastIndex();
+        stuckTicks = isWaiting ? stuckTicks + 1 : 0;
+        lastCommitIndex = writer.commitIndex();
         leader.setNeededAfter(neededAfter());
         feeds.forEach(FollowerFeed::tick);
         releases.tick();
@@ -147,6 +167,15 @@ final class Term {
         if (leading != null) {
             leading.end();
         }
+    }
+
+    private boolean goesOnAlone() {
+        return aloneTicks >= ALONE_TICKS;
+    }
+
+    private boolean isFollowedElsewhere() {
+        return leader.followers().stream()
+                .anyMatch(follower -> desired.areApart(self, follower.member()) && follower.steadyTicks() > 0);
     }
 
     /** The leader's own sync runs while its followers are sent the same entries. */

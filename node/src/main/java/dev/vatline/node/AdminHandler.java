@@ -1,5 +1,8 @@
 package dev.vatline.node;
 
+import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
+import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
+
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
@@ -32,8 +35,6 @@ import java.util.function.ToIntFunction;
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
 final class AdminHandler {
     private static final int SAMPLED_REQUESTS = 10;
-    private static final AdminReply NOT_HERE = new AdminReply.Unavailable("this node does not lead");
-    private static final AdminReply NOT_A_MEMBER = new AdminReply.Unavailable("this node is not in its own map");
 
     private final Self self;
     private final Shards shards;
@@ -240,11 +241,7 @@ final class AdminHandler {
         if (keeper == null || askersVersion < self.charter().version() || !keeper.canJudge(amendment)) {
             reply.accept(NOT_HERE);
         } else {
-            keeper.amend(
-                    who,
-                    amendment,
-                    objection -> reply.accept(
-                            objection == null ? new AdminReply.Done() : new AdminReply.Refused(objection)));
+            keeper.amend(who, amendment, reply);
         }
     }
 }

@@ -115,7 +115,13 @@ final class NodeLoop implements PeerRouter.Listener {
                     group,
                     loop,
                     self,
-                    host -> Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning()),
+                    host -> {
+                        Replica replica =
+                                Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning());
+                        // Replacing a dead keeper takes a commit of the map.
+                        replica.setMayCommitInOneRegion(group == Charter.KEEPERS);
+                        return replica;
+                    },
                     transport,
                     peers,
                     new RunAhead(group, loop, self, peers, machine.logTuning()),

@@ -56,7 +56,8 @@ public record Fault(String name, Runnable inflict, Runnable mend) {
     /** The nodes restart as if their volumes were not mounted. The real folders then hide whatever they wrote. */
     public static Fault unmounted(Cluster cluster, List<String> names) {
         String all = String.join(" ", names);
-        List<Path> folders = names.stream().map(name -> cluster.node(name).data()).toList();
+        List<Path> folders =
+                names.stream().map(name -> cluster.node(name).data()).toList();
         Runnable inflict = () -> {
             cluster.control("kill " + all);
             folders.forEach(data -> Disk.move(data, data.resolveSibling("unmounted")));

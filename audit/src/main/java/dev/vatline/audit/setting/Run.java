@@ -69,8 +69,10 @@ final class Run {
 
     static void checkLogs(Cluster cluster, Setting setting, Verdict verdict) {
         for (Node node : cluster.everyNode()) {
-            List<String> errors =
-                    node.log().lines().filter(line -> line.contains("] ERROR ") && !setting.isDue(line)).toList();
+            List<String> errors = node.log()
+                    .lines()
+                    .filter(line -> line.contains("] ERROR ") && !setting.isDue(line))
+                    .toList();
             verdict.check(Claim.NO_HIDDEN_FAILURE, errors.isEmpty(), () -> node.folder() + " logged " + errors);
         }
     }

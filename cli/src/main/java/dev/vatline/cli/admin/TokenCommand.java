@@ -118,6 +118,7 @@ public final class TokenCommand {
             throws IOException, InterruptedException {
         String ownDigest = Tokens.digest(cluster.operatorOptions().token());
         List<String> unaware;
+        String risk = "";
         try (Operator operator = new Operator(cluster)) {
             Token token = charter(operator).tokens().stream()
                     .filter(known -> known.name().equals(name))
@@ -127,7 +128,14 @@ public final class TokenCommand {
                 throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
                         + " that can administer, which also shows that the other works");
             }
-            operator.amend(new Amendment.Revoke(name));
+            try {
+                operator.amend(new Amendment.Revoke(name));
+            } catch (IllegalStateException unconfirmed) {
+                if (charter(operator).tokens().contains(token)) {
+                    throw unconfirmed;
+                }
+                risk = ". If the nodes that know are lost first, the revocation is lost with them";
+            }
             long version = charter(operator).version();
             unaware = operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
                     .nodesBehind(version);
@@ -135,7 +143,7 @@ public final class TokenCommand {
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
-                    + ". `vatline status` lists them until they have");
+                    + ". `vatline status` lists them until they have" + risk);
         }
         System.out.println("Revoked the token " + name + " on every node.");
     }

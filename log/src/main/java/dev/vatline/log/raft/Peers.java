@@ -8,4 +8,9 @@ public interface Peers {
     default boolean isPaused(int member) {
         return false;
     }
+
+    /** Whether any node of a member's region has just been heard. */
+    default boolean isRegionHeard(int member) {
+        return true;
+    }
 }

@@ -16,6 +16,7 @@ public final class DesiredMembers {
     private boolean mayFound = true;
     private boolean hasBegun;
     private boolean majorityMayFound;
+    private boolean mayCommitInOneRegion;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -79,6 +80,15 @@ public final class DesiredMembers {
         return false;
     }
 
+    /** Whether that is allowed, and one region is meant to have most of the members. */
+    public boolean mayCommitInOneRegion() {
+        return mayCommitInOneRegion && members.stream().anyMatch(member -> 2 * membersBeside(member) > members.size());
+    }
+
+    public void setMayCommitInOneRegion(boolean may) {
+        mayCommitInOneRegion = may;
+    }
+
     public boolean mayFound() {
         return mayFound && !hasBegun;
     }
@@ -125,5 +135,9 @@ public final class DesiredMembers {
 
     public void retire() {
         isRetiring = true;
+    }
+
+    private long membersBeside(int member) {
+        return members.stream().filter(other -> !areApart(member, other)).count();
     }
 }

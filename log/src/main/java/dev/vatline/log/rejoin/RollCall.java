@@ -115,10 +115,12 @@ public final class RollCall {
         return List.copyOf(survivors);
     }
 
-    /** Whether some voters may be serving where they are. Those of one region cannot, if others are elsewhere. */
+    /** Whether some voters may be serving where they are. Those of one region usually cannot, if others are elsewhere. */
     public boolean canGoOnAlone(List<Integer> some, Members members) {
         return members.isMajority(some::contains)
-                && (desired.spanRegions(some) || !desired.spanRegions(members.voters()));
+                && (desired.mayCommitInOneRegion()
+                        || desired.spanRegions(some)
+                        || !desired.spanRegions(members.voters()));
     }
 
     /** One that answered the operator has been overridden too, and would go on as well. */

@@ -30,7 +30,10 @@ public sealed interface AdminReply {
     record Refused(String reason) implements AdminReply {}
 
     /** No node that could answer did. Asking again may help. */
-    record Unavailable(String reason) implements AdminReply {}
+    record Unavailable(String reason) implements AdminReply {
+        public static final Unavailable NOT_HERE = new Unavailable("this node does not lead");
+        public static final Unavailable NOT_A_MEMBER = new Unavailable("this node is not in its own map");
+    }
 
     /** The map of the node that was asked, and the report of each node that answered it. */
     record Reports(ClusterMap map, Seat keepers, Placement placement, List<NodeReport> nodes) implements AdminReply {

@@ -1,5 +1,8 @@
 package dev.vatline.node.admin;
 
+import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
+import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
+
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -264,8 +267,9 @@ public final class AdminRouter {
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */
     private static AdminReply best(List<AdminReply> answers, int group) {
         return answers.stream()
-                .filter(answer -> !(answer instanceof AdminReply.Unavailable))
-                .min(Comparator.comparing(answer -> answer instanceof AdminReply.Refused))
+                .filter(answer -> !answer.equals(NOT_HERE) && !answer.equals(NOT_A_MEMBER))
+                .min(Comparator.comparing((AdminReply answer) -> answer instanceof AdminReply.Unavailable)
+                        .thenComparing(answer -> answer instanceof AdminReply.Refused))
                 .orElse(new AdminReply.Unavailable(Charter.show(group) + " has no leader that is ready"));
     }
 }

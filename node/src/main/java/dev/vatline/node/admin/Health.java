@@ -255,6 +255,7 @@ public final class Health {
         int keepers = reports.keepers().kernel();
         if (lead(keepers) == null) {
             problems.add(Charter.show(keepers) + " has no leader");
+            addLostMainRegion(problems);
         }
         List<Integer> leaderless = map.liveKernels().stream()
                 .map(Seat::kernel)
@@ -264,6 +265,19 @@ public final class Health {
             problems.add("%d kernels have no leader: %s".formatted(leaderless.size(), firstOf(leaderless.stream())));
         } else {
             leaderless.forEach(kernel -> problems.add(Charter.show(kernel) + " has no leader"));
+        }
+    }
+
+    /** The survivor cannot tell that region's loss from a cut, so no override goes on with it alone. */
+    private void addLostMainRegion(List<String> problems) {
+        String main = Charter.mainRegion(reports.keepers(), map);
+        List<Integer> there = reports.keepers().replicas().stream()
+                .filter(node -> map.node(node).region().equals(main))
+                .toList();
+        if (!there.isEmpty() && there.stream().allMatch(node -> node(node) == null)) {
+            problems.add(
+                    "most of the map's replicas are in %s, on %s. If they are gone for good, start one of those nodes with an empty folder, run `vatline override map`, and then `vatline abandon --kernel` for the kernels that are lost"
+                            .formatted(main, names(there)));
         }
     }
 
@@ -328,7 +342,7 @@ public final class Health {
             return "is catching up";
         }
         if (!replica.problem().isEmpty()) {
-            return "takes no part: " + replica.problem();
+            return (replica.isServing() ? "is held up: " : "takes no part: ") + replica.problem();
         }
         return lead != null && lead.report.lagging().contains(node.node()) ? "is behind its leader" : "";
     }

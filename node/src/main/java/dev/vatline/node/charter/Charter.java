@@ -8,6 +8,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,23 @@ public record Charter(
         seats.add(keepers);
         seats.addAll(map.kernels());
         return seats;
+    }
+
+    /** The region that has most of the keepers, but not all. There is one where the cluster has two regions. */
+    public @Nullable String mainRegion() {
+        return mainRegion(keepers, map);
+    }
+
+    public static @Nullable String mainRegion(Seat keepers, ClusterMap map) {
+        List<String> regions =
+                keepers.replicas().stream().map(node -> map.node(node).region()).toList();
+        for (String region : regions) {
+            int held = Collections.frequency(regions, region);
+            if (2 * held > regions.size() && held < regions.size()) {
+                return region;
+            }
+        }
+        return null;
     }
 
     public List<Integer> firstMembers(int group) {

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +45,9 @@ public final class MapLeader {
         /** Calls on a node that has not checked in. It may be new, or know only keepers that have since left. */
         void summon(int node);
 
+        /** Tells a node of this one's version, and asks for its own. */
+        void askVersion(int node);
+
         void order(int node, ShedOrder order);
     }
 
@@ -63,6 +65,7 @@ public final class MapLeader {
     private final KernelRecords records;
     private final Map<Integer, Runnable> unproven = new TreeMap<>();
     private final KeeperEntries auditLog;
+    private final SecondRegion secondRegion;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -77,6 +80,7 @@ public final class MapLeader {
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
+        secondRegion = new SecondRegion(leadership, roll, outlet);
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
@@ -87,6 +91,10 @@ public final class MapLeader {
 
     public void checkedIn(int node) {
         roll.heard(node, loop.steadyMillis());
+    }
+
+    void heardVersion(int node, long version) {
+        secondRegion.heard(latest, node, version, loop.steadyMillis());
     }
 
     void reported(int node, PeerMessage.CheckIn checkIn) {
@@ -158,20 +166,26 @@ public final class MapLeader {
         };
     }
 
-    /** Runs {@code then} with an objection, or with null once the amendment has committed. */
-    public void amend(String who, Amendment amendment, Consumer<@Nullable String> then) {
+    /** Gives an objection, or says that it is done once the amendment has committed and would outlive any one region. */
+    public void amend(String who, Amendment amendment, Consumer<AdminReply> then) {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
+            if (secondRegion.holdsBack(latest, amendment, loop.steadyMillis())) {
+                then.accept(new AdminReply.Unavailable(
+                        "no node outside %s answers, and a change that only that region had could be lost with it. If the others are gone for good, see `vatline abandon --help`"
+                                .formatted(latest.mainRegion())));
+                return;
+            }
             // A kernel that asks to merge may only be moved to its heir's nodes.
             boolean isPutOff = amendment instanceof Amendment.Advance
                     && next.map().retirees().equals(latest.map().retirees());
             if (next.version() > latest.version() && !isPutOff) {
                 auditLog.add(loop.wallMillis(), who, amendment);
             }
-            commit(next, () -> then.accept(null));
+            commit(next, () -> then.accept(confirmation(next, amendment)));
         } catch (Amender.Objection objection) {
-            then.accept(objection.getMessage());
+            then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
     }
 
@@ -189,6 +203,14 @@ public final class MapLeader {
 
     public void stop() {
         timer.cancel();
+    }
+
+    private AdminReply confirmation(Charter committed, Amendment amendment) {
+        return secondRegion.lacks(committed, amendment, loop.steadyMillis())
+                ? new AdminReply.Unavailable(
+                        "the change is in force in %s, but no node elsewhere has confirmed it. Until one has it, it could be lost with that region"
+                                .formatted(committed.mainRegion()))
+                : new AdminReply.Done();
     }
 
     private void plan() {

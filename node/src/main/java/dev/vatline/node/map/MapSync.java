@@ -146,6 +146,9 @@ public final class MapSync implements MapLeader.Outlet {
                 if (sender.node() != self.id()) {
                     peerHas(version);
                     countAgreement(sender.node(), version);
+                    if (keeper != null) {
+                        keeper.heardVersion(sender.node(), version);
+                    }
                 }
                 fetchIfNewer(sender, version);
             }
@@ -263,6 +266,12 @@ public final class MapSync implements MapLeader.Outlet {
     @Override
     public void summon(int peer) {
         channels.send(peer, Lane.LINKS, new PeerMessage.Here(self.charter().version()), true);
+    }
+
+    @Override
+    public void askVersion(int peer) {
+        summon(peer);
+        channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
     }
 
     private void tick() {

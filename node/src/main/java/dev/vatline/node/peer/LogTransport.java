@@ -46,6 +46,11 @@ public final class LogTransport implements Replica.Transport {
         return line != null && line.isPaused();
     }
 
+    @Override
+    public boolean isRegionHeard(int member) {
+        return channels.regionOf(member).isHeard(channels.loop.steadyMillis());
+    }
+
     public void tellResigned(int member, long term) {
         channels.send(member, Lane.REPLICATION, new PeerMessage.Resigned(group, term), false);
     }

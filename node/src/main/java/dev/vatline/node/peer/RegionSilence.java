@@ -11,12 +11,19 @@ final class RegionSilence {
     /** What was on its way when the region fell silent may arrive for this long. */
     private static final long IN_FLIGHT_MILLIS = 1_000;
 
+    /** Less than a voter's silence must last before it is absent. */
+    private static final long LATELY_MILLIS = 1_500;
+
     private long heardMillis = Long.MIN_VALUE;
     private long cutMillis = Long.MIN_VALUE;
     private long replacedMillis = Long.MIN_VALUE;
 
     void heard(long nowMillis) {
         heardMillis = nowMillis;
+    }
+
+    boolean isHeard(long nowMillis) {
+        return heardMillis > nowMillis - LATELY_MILLIS;
     }
 
     /** Notes a connection to the region that has owed an answer since {@code sinceMillis}. */

@@ -8,7 +8,6 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -103,21 +102,10 @@ public final class Replicas {
                 charter.map().nodes().stream().map(ClusterMap.Member::region).toList();
         for (Seat seat : charter.seats()) {
             if (isOurs(seat) && !closing.contains(seat.kernel())) {
-                List<String> heeded = isLopsidedMap(seat, regions) ? List.of() : regions;
                 hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))
-                        .follow(charter.version(), seat, heeded, removed, mayFound.test(charter, seat.kernel()));
+                        .follow(charter.version(), seat, regions, removed, mayFound.test(charter, seat.kernel()));
             }
         }
-    }
-
-    /**
-     * Whether this is the map, and one region has most of its replicas. Those must not wait for another region: its only
-     * replica may be dead, and replacing that takes a commit of the map.
-     */
-    private static boolean isLopsidedMap(Seat seat, List<String> regions) {
-        List<String> held = seat.replicas().stream().map(regions::get).toList();
-        return seat.kernel() == Charter.KEEPERS
-                && held.stream().anyMatch(region -> 2 * Collections.frequency(held, region) > held.size());
     }
 
     /** Closes a replica and opens it again, which is how uncommitted rows are dropped. */

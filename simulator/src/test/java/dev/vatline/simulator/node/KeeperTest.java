@@ -117,6 +117,9 @@ class KeeperTest implements MapLeader.Outlet {
     @Override
     public void summon(int node) {}
 
+    @Override
+    public void askVersion(int node) {}
+
     private void report(long version) {
         keeper.settled(MOVING, version);
         plan();

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -13,10 +16,16 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two of the map's replicas are in the east, and the third is on west-0. The two must be able to go on without it. */
+/** Two of the map's replicas are in the east, and the third is on west-0. The two must be able to go on without it, and
+ * yet confirm nothing that only the east has. */
 class MapInTwoRegionsTest {
+    private static final Token TOKEN = new Token("new", Tokens.digest("a secret"), Grant.everything("new"));
+    private static final Amendment ISSUE = new Amendment.Issue(TOKEN);
+    private static final long HUNG_NANOS = Duration.ofHours(1).toNanos();
+
     private final World world = World.plan().regions("east", "west").start();
     private final Operator operator = new Operator(world, "east");
 
@@ -30,7 +39,7 @@ class MapInTwoRegionsTest {
     void theMapGoesOnWithoutItsOnlyReplicaInOneRegionAndRebuildsIt() {
         world.node("west-0").destroy();
 
-        operator.amend(new Amendment.Issue(new Token("new", Tokens.digest("a secret"), Grant.everything("new"))));
+        operator.amend(ISSUE);
 
         operator.await(reports -> !reports.keepers().holders().contains(3));
     }
@@ -46,7 +55,6 @@ class MapInTwoRegionsTest {
     }
 
     @Test
-    @ExpectedToFail("the replica that was cut off lost its vote, and gets it back only from both of the others")
     void aNodeThatIsLostDuringACutLeavesTheMapWithALeaderAfterIt() {
         var cut = world.isolate("west");
         world.run(Duration.ofSeconds(8));
@@ -56,5 +64,128 @@ class MapInTwoRegionsTest {
         world.run(Duration.ofSeconds(30));
 
         assertThat(new Health(operator.status()).problems()).doesNotContain("the map has no leader");
+        operator.amend(ISSUE);
+    }
+
+    @Test
+    void aNodeCanRestartBesideTheDeadReplica() {
+        world.node("west-0").destroy();
+        world.run(Duration.ofSeconds(6));
+        world.node("east-1").crash();
+        world.node("east-1").restart();
+
+        operator.amend(ISSUE);
+    }
+
+    @Test
+    void aRestartAfterTheSecondRegionIsLostNeedsAnOverrideThatLosesNothing() {
+        operator.amend(ISSUE);
+        world.nodesIn("west").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(15));
+        world.node("east-1").crash();
+        world.node("east-1").restart();
+        world.run(Duration.ofSeconds(10));
+        assertThat(operator.health().problems())
+                .anyMatch(problem -> problem.startsWith("the map on east-1") && problem.contains("vatline override"));
+
+        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
+        world.run(Duration.ofSeconds(15));
+        operator.amend(new Amendment.Abandon(List.of(3, 4, 5), "west"));
+
+        assertThat(tokensBy(operator)).contains(TOKEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConfirmedChangeOutlivesTheFirstRegion(boolean isThirdReplicaDown) {
+        if (isThirdReplicaDown) {
+            world.node("west-0").crash();
+            world.run(Duration.ofSeconds(10));
+        }
+        operator.amend(ISSUE);
+        var cut = world.isolate("east");
+        world.nodesIn("east").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(1));
+        cut.mend();
+        if (isThirdReplicaDown) {
+            world.node("west-0").restart();
+        }
+
+        assertThat(tokensBy(recoverInTheWest())).contains(TOKEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void noChangeIsConfirmedWhileTheSecondRegionIsCutOff(int afterSeconds) {
+        var cut = world.isolate("west");
+        world.run(Duration.ofSeconds(afterSeconds));
+
+        assertThat(operator.ask(new AdminRequest.Amend(ISSUE)))
+                .isInstanceOfSatisfying(
+                        AdminReply.Unavailable.class,
+                        reply -> assertThat(reply.reason()).contains("no node outside east answers"));
+        if (afterSeconds > 0) {
+            assertThat(tokensBy(operator)).doesNotContain(TOKEN);
+        }
+
+        cut.mend();
+        operator.awaitHealthy();
+        operator.amend(ISSUE);
+    }
+
+    @Test
+    void aRevocationThenTakesEffectInTheFirstButIsNotConfirmed() {
+        operator.amend(ISSUE);
+        world.isolate("west");
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Revoke(TOKEN.name()))))
+                .isInstanceOfSatisfying(
+                        AdminReply.Unavailable.class,
+                        reply -> assertThat(reply.reason()).contains("in force in east"));
+        assertThat(world.node("east-2").charter().tokens()).doesNotContain(TOKEN);
+    }
+
+    @Test
+    void theNodesOfALostSecondRegionCanBeDrainedOnceItHasNoKernels() {
+        operator.amend(new Amendment.Retire(List.of(3, 4, 5), "east"));
+        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        world.nodesIn("west").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(15));
+
+        world.nodesIn("west").forEach(node -> operator.amend(new Amendment.Drain(node.name())));
+        operator.amend(ISSUE);
+
+        operator.awaitHealthy();
+    }
+
+    @Test
+    void statusSaysWhenTheMapsLeaderCannotCommit() {
+        world.node("east-1").disk().setSyncNanos(HUNG_NANOS, HUNG_NANOS);
+        world.node("west-0").disk().setSyncNanos(HUNG_NANOS, HUNG_NANOS);
+        operator.ask(new AdminRequest.Amend(ISSUE));
+
+        assertThat(operator.health().problems())
+                .anyMatch(problem -> problem.startsWith("the map on east-0") && problem.contains("cannot commit"));
+    }
+
+    /** Does what the status says. */
+    private Operator recoverInTheWest() {
+        Operator western = new Operator(world, "west");
+        world.run(Duration.ofSeconds(15));
+        assertThat(western.health().problems())
+                .anyMatch(problem -> problem.contains("on east-0, east-1. If they are gone for good, start one"));
+        world.node("east-0").restart();
+        world.run(Duration.ofSeconds(15));
+        assertThat(western.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
+        world.run(Duration.ofSeconds(30));
+        western.amend(new Amendment.Abandon(List.of(0, 1, 2), ""));
+        return western;
+    }
+
+    private static List<Token> tokensBy(Operator asker) {
+        return ((AdminReply.Chartered) asker.ask(new AdminRequest.ReadCharter()))
+                .charter()
+                .tokens();
     }
 }

@@ -1,0 +1,99 @@
+package dev.vatline.node.map;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Keeps an operator's change from being confirmed while one region alone has it. The keepers of the {@linkplain
+ * Charter#mainRegion main region} commit without the third when that is away, or it could never be replaced. Any other node's
+ * copy of the charter then stands in for it.
+ */
+final class SecondRegion {
+    private static final int MOST_ASKED = 4;
+    private static final long ASK_AGAIN_MILLIS = 100;
+
+    /** Longer than an operator's next attempt takes to come. */
+    private static final long HEARD_FOR_MILLIS = 2_500;
+
+    private final Leadership leadership;
+    private final CheckIns roll;
+    private final MapLeader.Outlet outlet;
+    private long heardMillis = Long.MIN_VALUE;
+    private long askedMillis = Long.MIN_VALUE;
+    private long copiedVersion;
+    private int turn;
+
+    SecondRegion(Leadership leadership, CheckIns roll, MapLeader.Outlet outlet) {
+        this.leadership = leadership;
+        this.roll = roll;
+        this.outlet = outlet;
+    }
+
+    /** Notes the version that a node has. */
+    void heard(Charter latest, int node, long version, long nowMillis) {
+        if (node < latest.map().nodes().size() && isOutside(latest, latest.map().node(node))) {
+            heardMillis = nowMillis;
+            copiedVersion = Math.max(copiedVersion, version);
+        }
+    }
+
+    /** Whether a change must not be made yet. A revocation is never held back, though it may go unconfirmed. */
+    boolean holdsBack(Charter latest, Amendment amendment, long nowMillis) {
+        boolean isHeard = heardMillis > nowMillis - HEARD_FOR_MILLIS;
+        return !isHeard && !(amendment instanceof Amendment.Revoke) && askIfNeeded(latest, amendment, nowMillis);
+    }
+
+    /** Whether a change that has committed must not be confirmed yet. */
+    boolean lacks(Charter committed, Amendment amendment, long nowMillis) {
+        return copiedVersion < committed.version() && askIfNeeded(committed, amendment, nowMillis);
+    }
+
+    /** Returns whether the change needs a node's copy. Those that are asked will have answered by a later attempt. */
+    private boolean askIfNeeded(Charter charter, Amendment amendment, long nowMillis) {
+        if (leadership.hasCopyElsewhere() || isExempt(charter, amendment)) {
+            return false;
+        }
+        List<Member> others = charter.map().nodes().stream()
+                .filter(node -> node.standing() == Standing.ACTIVE && isOutside(charter, node))
+                .toList();
+        if (askedMillis <= nowMillis - ASK_AGAIN_MILLIS) {
+            askedMillis = nowMillis;
+            turn += MOST_ASKED;
+            others.stream()
+                    .sorted(Comparator.comparing((Member node) -> !roll.isPresent(node.id()))
+                            .thenComparingInt(node -> Math.floorMod(
+                                    node.id() - turn, charter.map().nodes().size())))
+                    .limit(MOST_ASKED)
+                    .forEach(node -> outlet.askVersion(node.id()));
+        }
+        return !others.isEmpty();
+    }
+
+    /** Giving the other region up cannot wait for it, and a kernel's own step is confirmed to nobody. */
+    private boolean isExempt(Charter charter, Amendment amendment) {
+        return switch (amendment) {
+            case Amendment.Abandon _, Amendment.Repaired _, Amendment.Advance _ -> true;
+            case Amendment.Drain(String name) -> {
+                Member node = charter.map().named(name);
+                yield node != null && isOutside(charter, node) && !roll.isPresent(node.id());
+            }
+            case Amendment.Add _,
+                    Amendment.Replace _,
+                    Amendment.Place _,
+                    Amendment.Retire _,
+                    Amendment.Keep _,
+                    Amendment.Issue _,
+                    Amendment.Revoke _ -> false;
+        };
+    }
+
+    private static boolean isOutside(Charter charter, Member node) {
+        String main = charter.mainRegion();
+        return main != null && !node.region().equals(main);
+    }
+}
