@@ -15,4 +15,13 @@ of its queues ran empty. So a class-path object now lists its tables beside its 
 **Cost.** That list in each class-path object, which its next turn saves. A program that removed one thing and added another must mark that. An object that an earlier release saved
 lists no tables, so if it has unknown rows, each of its empty tables counts as new.
 
-**Tests.** `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` and its neighbours.
+**Still open.** Each of these has two histories that leave the same object and the same class, and a test that is expected to fail.
+
+| What is seen | One history | The other |
+|---|---|---|
+| An object of a release has an unknown field, and an empty table | The table has taken the field's place, so it must be parked | The field was removed long ago, so it [must answer](bug-stricter-checks-hit-old-programs.md). Its value is kept in both. |
+| An object lacks a field | This version added it, so its initializer must run | An earlier one added it with another value, which its twins have |
+
+The second would need a record of each class-path version, written without any turn of the class, and nodes that restart one by one run several at once.
+
+**Tests.** `VersionsTest.aTableThatTookAFieldsPlace*` and `SleepingObjectsTest.onTheClassPathASleeper*` are expected to fail. The fix has `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` and its neighbours.

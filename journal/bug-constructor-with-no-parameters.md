@@ -5,12 +5,15 @@
 Found by: an independent tester (a model), on real nodes that held the release's data.
 
 **Cause.** [A constructor's lines tell its statements from initializers](bug-stricter-checks-hit-old-programs.md). They were ignored if it had no parameters, since the compiler's own constructor spans the class.
+Whatever was not known to be a statement was then run.
 
-**Fix.** The compiler's starts at the class's first line. So one that runs an initializer from above its own first line is the program's, and its lines count.
+**Fix.** An assignment is now the constructor's, an initializer, or unclear. The compiler's constructor is the only one and starts at the class's first line, so the lines of any other count.
+What is left compiles just as `long cents = 500; { ... }` does, whose initializer must run. So does an assignment on a constructor's first or last line, or in a class with no line numbers.
 
-**Cost.** None.
+Going back to the release's rule, which ran none of these, would give [the opposite wrong answer](bug-first-values.md). So an upgrade is refused if an object may lack such a field, and one that was accepted earlier parks the object.
+Neither happens if both readings agree: the value is the type's default, or the migration assigns the field before anything can read it.
 
-**Still open.** With no parameters and no initializer above it, a constructor compiles as `long cents = 500; { ... }` would, whose initializer must run. A statement that comes before any use of a parameter
-also looks like an initializer on the constructor's first line, or in a class with no line numbers. A migration that assigns the field, and does not read it, gets the right value.
+**Cost.** A sleeper of such a program, which the second release answered for, is parked until an upgrade whose migration begins by assigning the field.
 
-**Tests.** `FirstValuesTest.whatOnlyAConstructorsBodySets*`. `soItIsWithNoParameterAndNoInitializerAbove` is expected to fail.
+**Tests.** `FirstValuesTest.whatOnlyAConstructorsBodySets*`, `whatCouldBeEither*` and the five after it. Older cases put an initializer on its constructor's line, and one had a block in place of a constructor.
+The former now have a line for each, and the latter is among those that are refused.

@@ -13,7 +13,7 @@ Found by: an independent tester (a model), on real nodes that held the releases'
 
 **Cost.** One byte in a class-path object that has no tables.
 
-**What is left.** [Some constructors' first statements](bug-constructor-with-no-parameters.md) cannot be told from initializers. A sorted collection of the first release whose order has changed
-is [still parked after a rollback or removal](bug-move-parks-a-first-release-set.md), until its type is widened. An enum's ordinal still counts in an initializer that does more than wrap constants, and `--allow-removals` then passes it.
+**What is left.** [Some constructors' first statements](bug-constructor-with-no-parameters.md) cannot be told from initializers, and are refused. A sorted collection of the first release whose order has changed
+is [judged by its program's history](bug-move-parks-a-first-release-set.md) after a rollback or removal. An enum's ordinal still counts in an initializer that does more than wrap constants, and `--allow-removals` then passes it.
 
 **Tests.** `FirstValuesTest`, `RollbacksTest.withNoRollback*`, `VersionsTest.aTableMayHaveTaken*` and `SleepingObjectsTest.whatCameWithItsParent*`.

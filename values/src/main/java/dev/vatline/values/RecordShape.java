@@ -93,7 +93,10 @@ public final class RecordShape implements Shape {
     @Override
     public Object read(ValueReader in) {
         int form = in.form();
-        if (form == record.form() || in.cbor().isCounted()) {
+        if (form > 1 && form == record.form() && in.mayBeOfAnUncheckedVersion() && lookalikes() > 0) {
+            throw ValueException.wrongType(describe() + " may have been saved by the record that its migration takes,"
+                    + " which has the same form: add a @Migration from form " + form + " too");
+        } else if (form == record.form() || in.cbor().isCounted()) {
             return readFields(in);
         } else if (form > record.form()) {
             throw Migrator.laterForm(type, form);

@@ -126,7 +126,7 @@ public final class RoundTrip {
     }
 
     /** A constructor may copy its components, and a copy of a queue or an array is not equal to it. */
-    static boolean isSame(@Nullable Object one, @Nullable Object other) {
+    public static boolean isSame(@Nullable Object one, @Nullable Object other) {
         return Objects.equals(one, other)
                 || Objects.deepEquals(one, other)
                 || (one instanceof Collection<?> items

@@ -54,9 +54,14 @@ public interface Scope {
         return false;
     }
 
-    /** Whether a version of the program that came after the running one may have saved what is read. */
+    /** Whether a version of the program that came after the running one may have saved what is read in an order of its own. */
     default boolean mayBeRolledBack() {
         return false;
+    }
+
+    /** Whether the running version was checked against what earlier ones saved. */
+    default boolean areUpgradesChecked() {
+        return true;
     }
 
     /** Comes before a result is written. */

@@ -51,6 +51,10 @@ public final class ValueReader {
         return isSaved && scope != null && scope.mayBeRolledBack();
     }
 
+    boolean mayBeOfAnUncheckedVersion() {
+        return scope != null && !scope.areUpgradesChecked();
+    }
+
     /** Sets what is done with unknown components from now on, and returns what was done before. */
     public UnknownComponents onUnknown(UnknownComponents policy) {
         UnknownComponents before = unknown;

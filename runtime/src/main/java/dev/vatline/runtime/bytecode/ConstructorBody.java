@@ -10,13 +10,21 @@ import java.util.List;
 
 /** Tells a constructor's own statements from the initializers that the compiler has put before them, as far as that shows. */
 final class ConstructorBody {
+    /** Where a statement was written. */
+    enum Place {
+        OUTSIDE,
+        INSIDE,
+        UNCLEAR
+    }
+
     private final int parameterSlots;
+    private final boolean isWritten;
     private final int firstLine;
     private final int lastLine;
     private int line;
     private boolean hasUsedAParameter;
 
-    ConstructorBody(MethodModel constructor, CodeModel code) {
+    ConstructorBody(MethodModel constructor, CodeModel code, boolean isTheOnlyOne) {
         parameterSlots = constructor.methodTypeSymbol().parameterList().stream()
                 .mapToInt(type -> TypeKind.from(type).slotSize())
                 .sum();
@@ -24,15 +32,14 @@ final class ConstructorBody {
                 .filter(LineNumber.class::isInstance)
                 .map(number -> ((LineNumber) number).line())
                 .toList();
-        // One with no parameters may be the compiler's, whose lines span the class. That has none above its first.
-        boolean hasOwnLines =
-                !lines.isEmpty() && (parameterSlots > 0 || lines.stream().anyMatch(other -> other < lines.getFirst()));
-        firstLine = hasOwnLines ? lines.getFirst() : 0;
-        lastLine = hasOwnLines ? lines.getLast() : 0;
+        firstLine = lines.isEmpty() ? 0 : lines.getFirst();
+        lastLine = lines.isEmpty() ? 0 : lines.getLast();
+        // The compiler's own constructor has lines that span the class, and none above its first.
+        isWritten = parameterSlots > 0 || !isTheOnlyOne || lines.stream().anyMatch(other -> other < firstLine);
     }
 
-    /** Takes each statement in turn, and returns whether it is known to be the constructor's own. */
-    boolean has(List<CodeElement> statement, boolean followsSuper) {
+    /** Takes each statement in turn, and says whether it is the constructor's own. */
+    Place placeOf(List<CodeElement> statement, boolean followsSuper) {
         for (CodeElement element : statement) {
             if (element instanceof LineNumber number) {
                 line = number.line();
@@ -40,6 +47,9 @@ final class ConstructorBody {
                 hasUsedAParameter |= load.slot() >= 1 && load.slot() <= parameterSlots;
             }
         }
-        return hasUsedAParameter || (line > firstLine && line <= lastLine);
+        if (hasUsedAParameter || (isWritten && line > firstLine && line < lastLine)) {
+            return Place.INSIDE;
+        }
+        return line < firstLine || line > lastLine ? Place.OUTSIDE : Place.UNCLEAR;
     }
 }

@@ -65,14 +65,16 @@ final class Constructors {
     private final Map<String, Initializer> initializers = new TreeMap<>();
     private final Set<String> constructed = new TreeSet<>();
     private final Set<String> setInABody = new HashSet<>();
+    private final Set<String> setOutsideABody = new HashSet<>();
     private final Set<String> followed = new HashSet<>();
 
     Constructors(ClassModel model) {
         this.model = model;
-        for (MethodModel method : model.methods()) {
-            if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
-                method.code().ifPresent(code -> read(code, new ConstructorBody(method, code)));
-            }
+        List<MethodModel> all = model.methods().stream()
+                .filter(method -> method.methodName().equalsString(ConstantDescs.INIT_NAME))
+                .toList();
+        for (MethodModel method : all) {
+            method.code().ifPresent(code -> read(code, new ConstructorBody(method, code, all.size() == 1)));
         }
         ofEachConstructor.forEach(initializers::putAll);
         Map.copyOf(initializers).forEach((field, initializer) -> {
@@ -100,11 +102,18 @@ final class Constructors {
         return constructed;
     }
 
+    /** The fields that a constructor changes, and whose initializer may really be its own first statement. */
+    List<String> unclear() {
+        return initializers.keySet().stream()
+                .filter(field -> constructed.contains(field) && !setOutsideABody.contains(field))
+                .toList();
+    }
+
     private void read(CodeModel code, ConstructorBody body) {
         Map<String, Initializer> found = new HashMap<>();
         boolean callsSuper = false;
         for (List<CodeElement> statement : statements(code)) {
-            boolean isInBody = body.has(statement, callsSuper);
+            ConstructorBody.Place place = body.placeOf(statement, callsSuper);
             callsSuper |= statement.stream()
                     .filter(Instruction.class::isInstance)
                     .reduce((_, last) -> last)
@@ -114,8 +123,10 @@ final class Constructors {
             if (initializer == null
                     || found.putIfAbsent(initializer.assignment().name().stringValue(), initializer) != null) {
                 statement.forEach(this::noteEffects);
-            } else if (isInBody) {
+            } else if (place == ConstructorBody.Place.INSIDE) {
                 setInABody.add(initializer.assignment().name().stringValue());
+            } else if (place == ConstructorBody.Place.OUTSIDE) {
+                setOutsideABody.add(initializer.assignment().name().stringValue());
             }
         }
         if (callsSuper) {
@@ -130,7 +141,7 @@ final class Constructors {
     }
 
     /** Cuts code wherever the stack is empty and no jump passes. From a switch, a return or a throw on, it is all one. */
-    private static List<List<CodeElement>> statements(CodeModel code) {
+    static List<List<CodeElement>> statements(CodeModel code) {
         List<List<CodeElement>> statements = new ArrayList<>();
         List<CodeElement> statement = new ArrayList<>();
         Map<Label, Integer> depthAtJumps = new HashMap<>();

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,22 @@ import org.jspecify.annotations.Nullable;
  * nestmate.
  */
 public final class Initializers {
+    /** Follows the name of a field that {@link #isUnclear}. */
+    public static final String UNCLEAR_ADVICE =
+            "its first assignment may be an initializer or the constructor's own, which does not run for old objects:"
+                    + " begin a @Migration by assigning it";
+
     /** The method that returns a field's first value is named for it, after this. */
     private static final String INITIAL = "$initial$";
 
     /** An empty method with this prefix marks a field whose first value only a constructor knows. */
     private static final String CONSTRUCTED = "$constructed$";
+
+    /** An empty method with this prefix marks a field whose initializer may be a constructor's statement. */
+    private static final String UNCLEAR = "$unclear$";
+
+    /** One with this prefix, a form and such a field says that the migration from that form starts by assigning it. */
+    private static final String OVERWRITTEN = "$overwritten$";
 
     /** An empty method of this name marks a class that has the others. */
     private static final String ADDED = "$initializers";
@@ -50,7 +62,7 @@ public final class Initializers {
         protected Map<String, Method> computeValue(Class<?> type) {
             Map<String, Method> methods = new HashMap<>();
             for (Method method : holder(type).getDeclaredMethods()) {
-                if (method.getName().startsWith(INITIAL) || method.getName().startsWith(CONSTRUCTED)) {
+                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
                     method.setAccessible(true);
                     methods.put(method.getName(), method);
                 }
@@ -79,6 +91,13 @@ public final class Initializers {
 
     public static boolean hasInitializer(Field field) {
         return METHODS.get(field.getDeclaringClass()).containsKey(INITIAL + field.getName());
+    }
+
+    /** Whether an object that was saved in this form could end with another value, if what looks like the field's initializer is none. */
+    public static boolean isUnclear(Field field, int form) {
+        Map<String, Method> methods = METHODS.get(field.getDeclaringClass());
+        return methods.containsKey(UNCLEAR + field.getName())
+                && !methods.containsKey(OVERWRITTEN + form + "$" + field.getName());
     }
 
     /** The instructions that give each of a class's fields its first value, by the field's name. */
@@ -118,7 +137,7 @@ public final class Initializers {
     }
 
     private static void addMethods(ClassModel model, ClassBuilder out) {
-        out.withMethodBody(ADDED, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_);
+        addMark(ADDED, out);
         Constructors constructors = new Constructors(model);
         constructors.initializers().forEach((field, initializer) -> {
             ClassDesc type = initializer.assignment().typeSymbol();
@@ -128,10 +147,15 @@ public final class Initializers {
                         code.return_(TypeKind.from(type));
                     });
         });
-        constructors
-                .constructed()
-                .forEach(field ->
-                        out.withMethodBody(CONSTRUCTED + field, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_));
+        constructors.constructed().forEach(field -> addMark(CONSTRUCTED + field, out));
+        for (String field : constructors.unclear()) {
+            addMark(UNCLEAR + field, out);
+            Migrations.overwriting(field, model).forEach(form -> addMark(OVERWRITTEN + form + "$" + field, out));
+        }
+    }
+
+    private static void addMark(String name, ClassBuilder out) {
+        out.withMethodBody(name, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_);
     }
 
     /** The class that has the methods. */

@@ -9,6 +9,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
@@ -16,8 +17,10 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
+import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +30,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs {
@@ -34,6 +39,9 @@ public final class KernelPrograms implements Programs {
     private record Installed(Installation installation, LoadedProgram current) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
+
+    private static final String WOULD_LOSE_DATA =
+            new ValueException(ValueException.Kind.WOULD_LOSE_DATA, "").failureType();
 
     private final Topology topology;
     private final Code classPath;
@@ -47,6 +55,9 @@ public final class KernelPrograms implements Programs {
 
     /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
     private final Map<String, String> wanted = new HashMap<>();
+
+    /** For each program that has given cause to ask: whether every version sorts what the installed ones do. */
+    private final Map<String, Boolean> keepsSorted = new HashMap<>();
 
     public KernelPrograms(
             Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime, LongSupplier secrets) {
@@ -72,7 +83,8 @@ public final class KernelPrograms implements Programs {
             return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
         }
         try {
-            return runDeployed(delivery);
+            Turn turn = runDeployed(delivery);
+            return wasStoppedNeedlessly(turn, delivery) ? runDeployed(delivery) : turn;
         } catch (ProgramRefused error) {
             // It passed where it was deployed, so this node differs from that one, or an initializer is erratic.
             return TurnRunner.unreadable(new TurnScope(delivery), Outcomes.notRun(error, "vat " + delivery.vatName()));
@@ -130,6 +142,7 @@ public final class KernelPrograms implements Programs {
     void forget(String program) {
         installed.remove(program);
         wanted.remove(program);
+        keepsSorted.remove(program);
     }
 
     /** Returns the jar's digest. What goes wrong is left for the turn to meet and report. */
@@ -164,6 +177,26 @@ public final class KernelPrograms implements Programs {
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
 
+    /**
+     * The first release's sorted collections look like those of a version that has widened their type. The program's history
+     * can rule that out, which takes too long to do for every installation.
+     */
+    private boolean wasStoppedNeedlessly(Turn turn, Delivery delivery) {
+        return turn.outcome() instanceof Outcome.Failure why
+                && why.type().equals(WOULD_LOSE_DATA)
+                && !keepsSorted.containsKey(delivery.program())
+                && keepsSorted.computeIfAbsent(delivery.program(), _ -> historyKeepsSorted(delivery));
+    }
+
+    private boolean historyKeepsSorted(Delivery delivery) {
+        Installation installation = installation(delivery);
+        return installation.doubtful().isPresent()
+                && findHostRow("histories", delivery.program(), delivery) instanceof Schema history
+                && Stream.concat(Stream.of(installation.current()), installation.staged().stream())
+                        .map(digest -> Schema.of(jar(digest, delivery), load(digest, delivery).durableTypes()))
+                        .allMatch(history::keepsSorted);
+    }
+
     /** Whether a vat has come from a kernel that has switched, as this one is about to. */
     private static boolean isBehind(Installation installation, Delivery vat) {
         return installation.staged().isPresent()
@@ -171,9 +204,12 @@ public final class KernelPrograms implements Programs {
                 && !installation.current().equals(vat.earlierVersion());
     }
 
-    private static TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
+    private TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
         return new TurnRunner(
-                new TurnScope(delivery).doubting(installation.doubtful()), jar.codeOf(delivery.program()));
+                new TurnScope(delivery)
+                        .doubting(installation.doubtful())
+                        .sorting(keepsSorted.getOrDefault(delivery.program(), false)),
+                jar.codeOf(delivery.program()));
     }
 
     private Installed installed(Delivery delivery) {
@@ -199,14 +235,19 @@ public final class KernelPrograms implements Programs {
     }
 
     private static Object hostRow(String table, String key, Delivery delivery) {
+        Object row = findHostRow(table, key, delivery);
+        if (row == null) {
+            throw new ProgramRefused("this kernel does not have the program " + delivery.program());
+        }
+        return row;
+    }
+
+    private static @Nullable Object findHostRow(String table, String key, Delivery delivery) {
         ObjectType.TableSlot slot = Objects.requireNonNull(
                 ObjectType.of(SystemObject.class).tables().get(table));
         Scope scope = new TurnScope(delivery);
         Value row = delivery.hostRow(RowTable.wholeKey(slot, key, scope, new ArrayList<>()));
-        if (row == null) {
-            throw new ProgramRefused("this kernel does not have the program " + delivery.program());
-        }
-        return Objects.requireNonNull(Values.decode(row, slot.values(), scope));
+        return row == null ? null : Values.decode(row, slot.values(), scope);
     }
 
     private Directory directory(TurnScope scope) {

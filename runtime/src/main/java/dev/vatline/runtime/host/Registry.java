@@ -258,14 +258,15 @@ record Registry(
         if (!withJars) {
             return host.install(name, current, staged, at.reach(), List.of(), doubtful(name, at));
         }
-        // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         List<Promise<Void>> sent = new ArrayList<>();
+        // A kernel judges the versions that it runs by their history, so that comes first.
+        if (at.digests().size() > 1 || histories.containsKey(name)) {
+            sent.add(host.keepHistory(name, exact(name, at)));
+        }
+        // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
         staged.ifPresent(
                 digest -> sent.add(host.install(name, current, staged, at.reach(), jar(digest), doubtful(name, at))));
-        if (at.digests().size() > 1 || histories.containsKey(name)) {
-            sent.add(host.keepHistory(name, Objects.requireNonNull(schemas.get(name))));
-        }
         return sent.size() == 1 ? sent.getFirst() : waits.after(sent, null).allKept(sent);
     }
 
@@ -291,6 +292,17 @@ record Registry(
 
     private static Set<String> union(Set<String> some, Set<String> others) {
         return Stream.concat(some.stream(), others.stream()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The program's schema. One that the first release wrote, which took an {@code EnumSet} for any set, is put right once. */
+    private Schema exact(String name, Registration at) {
+        Schema saved = Objects.requireNonNull(schemas.get(name));
+        if (saved.isExact()) {
+            return saved;
+        }
+        Schema exact = saved.madeExact(stored(at.digests().getLast()));
+        schemas.put(name, exact);
+        return exact;
     }
 
     /** All that the program's versions could have saved. */

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
@@ -85,6 +86,17 @@ final class Absences {
                 : null;
     }
 
+    /** Why nobody could say what an old object gets for a field, or null. One that only a constructor sets has its own reason. */
+    static @Nullable String unclear(String path, Part field, Schema saved) {
+        String form = field.parent();
+        if (!field.is(Mark.UNCLEAR) || field.is(Mark.NEEDS_VALUE) || !wasRun(Role.FIELD, form, saved)) {
+            return null;
+        }
+        Part before = saved.parts().get(path);
+        boolean mayBeAbsent = before == null || before.is(Mark.LATE) || before.is(Mark.REMOVED) || field.is(Mark.TAKEN);
+        return mayBeAbsent ? path + " may be new to an object, and " + Initializers.UNCLEAR_ADVICE : null;
+    }
+
     /**
      * Why a migration cannot take a field, or null. A cluster can skip versions, so it may never have run the form, or the
      * version that added the field.
@@ -113,9 +125,15 @@ final class Absences {
                 || (before != null && !before.is(Mark.REMOVED))) {
             return null;
         }
-        // A cluster that never ran the form has the next one, and no component of this one.
-        boolean wasRun = !saved.parts().containsKey(saved.formAfter(form)) || hasSaved(Role.COMPONENT, form, saved);
-        return wasRun ? path + " would be null in records that were saved without it: make it Optional" : null;
+        return wasRun(Role.COMPONENT, form, saved)
+                ? path + " would be null in records that were saved without it: make it Optional"
+                : null;
+    }
+
+    /** A cluster that never ran a form has the next one, and no field or component of this one. */
+    private static boolean wasRun(Role role, String form, Schema saved) {
+        return saved.parts().containsKey(form)
+                && (!saved.parts().containsKey(saved.formAfter(form)) || hasSaved(role, form, saved));
     }
 
     private static boolean hasSaved(Role role, String form, Schema saved) {

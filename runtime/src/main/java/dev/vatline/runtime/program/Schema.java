@@ -63,7 +63,9 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         /** A field that is null in an object that was saved without it. */
         STARTS_NULL,
         /** A field that an object's migration takes over. */
-        TAKEN
+        TAKEN,
+        /** A field whose first value depends on whether an assignment is its initializer, which its class does not show. */
+        UNCLEAR
     }
 
     /**
@@ -75,6 +77,10 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
     public record Part(Role role, String parent, String type, Optional<String> sameAs, Set<Mark> marks) {
         boolean is(Mark mark) {
             return marks.contains(mark) || (mark == Mark.REMOVED && role == Role.FORMER_FIELD);
+        }
+
+        private boolean isSorted() {
+            return type.startsWith("sorted ");
         }
 
         boolean canBeLate() {
@@ -119,14 +125,25 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         return new Schema(all, isExact, true);
     }
 
-    /** What is in a later form may have been late in an earlier one, so it must have come with the first. */
+    /**
+     * What is in a later form may have been late in an earlier one, so it must have come with the first. What was removed and
+     * added again is late too.
+     */
     private static boolean cameWithItsParent(String path, Part part, List<Schema> earliest) {
         String parent = path.contains("#") ? path.substring(0, path.indexOf('#')) : part.parent();
-        return earliest.stream()
+        List<Schema> withParent = earliest.stream()
                 .filter(version -> version.parts.containsKey(parent))
-                .findFirst()
-                .filter(version -> version.parts.containsKey(path))
-                .isPresent();
+                .toList();
+        return !withParent.isEmpty() && withParent.stream().allMatch(version -> version.parts.containsKey(path));
+    }
+
+    /** Whether no version has had an unsorted collection in a place where that one has a sorted one. */
+    public boolean keepsSorted(Schema version) {
+        return version.parts.entrySet().stream()
+                .filter(each -> each.getValue().isSorted())
+                .allMatch(each -> parts.containsKey(each.getKey())
+                        ? Objects.requireNonNull(parts.get(each.getKey())).isSorted()
+                        : each.getValue().is(Mark.MIGRATED));
     }
 
     /** Whether a saved record may have a component that the newest version does not declare. */

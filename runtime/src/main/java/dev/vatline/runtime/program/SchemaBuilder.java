@@ -112,8 +112,9 @@ final class SchemaBuilder {
             mark(path, Mark.NEEDS_VALUE, form == type.form() && needsConstructor.test(slot.field()));
             mark(path, Mark.INITIALIZED, isInitialized);
             mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
-            String first = code.fingerprintOfInitializer(slot.field())
-                    .orElseGet(() -> Literals.ofDefault(slot.shape().ofAbsent()));
+            String absent = Literals.ofDefault(slot.shape().ofAbsent());
+            String first = code.fingerprintOfInitializer(slot.field()).orElse(absent);
+            mark(path, Mark.UNCLEAR, Initializers.isUnclear(slot.field(), form) && !first.equals(absent));
             add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, first);
         });
     }

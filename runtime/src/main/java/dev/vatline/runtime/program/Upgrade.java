@@ -79,6 +79,7 @@ public record Upgrade(Schema saved, Schema next) {
             }
         });
         next.parts().forEach((path, after) -> {
+            add(path, Absences.unclear(path, after, saved), problems);
             if (isAdded(path, after)) {
                 add(path, addition(path, after, allowRemovals), problems);
             } else if (after.is(Mark.TAKEN)) {

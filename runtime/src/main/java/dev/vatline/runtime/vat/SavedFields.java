@@ -4,6 +4,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RecordShape;
+import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.UnknownComponents;
@@ -27,6 +28,7 @@ final class SavedFields {
     static void read(ValueReader in, LiveObject object, boolean isChecked, TurnScope scope) {
         in.expectSaved();
         in.startFields();
+        int form = in.form();
         Migrator migration = migration(in, object.type());
         RecordShape earlier = migration == null ? null : (RecordShape) migration.earlier();
         @Nullable
@@ -64,7 +66,7 @@ final class SavedFields {
             Renames.requireNone(object, missing, scope);
         }
         if (!missing.isEmpty()) {
-            initialize(object, missing, migration != null);
+            initialize(object, missing, form);
         }
         if (migration != null && earlier != null) {
             requireTaken(earlier, takenNames, object.type());
@@ -123,8 +125,9 @@ final class SavedFields {
                 .toList();
     }
 
-    private static void initialize(LiveObject object, List<ObjectType.Slot> missing, boolean isMigrating) {
+    private static void initialize(LiveObject object, List<ObjectType.Slot> missing, int form) {
         ObjectType type = object.type();
+        boolean isMigrating = form < type.form();
         for (ObjectType.Slot slot : missing) {
             try {
                 if (!isMigrating && type.needsConstructor(slot.field())) {
@@ -133,6 +136,11 @@ final class SavedFields {
                 }
                 Object first = Initializers.run(
                         slot.field(), object.instance(), slot.shape().ofAbsent());
+                if (Initializers.isUnclear(slot.field(), form)
+                        && !RoundTrip.isSame(first, slot.shape().ofAbsent())) {
+                    throw ValueException.wrongType(
+                            "the object was saved without it, and " + Initializers.UNCLEAR_ADVICE);
+                }
                 ObjectType.set(slot.field(), object.instance(), first);
             } catch (ValueException error) {
                 throw error.in(SavedState.place(type, slot.label().text()));

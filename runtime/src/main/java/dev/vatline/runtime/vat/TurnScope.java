@@ -57,6 +57,7 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
+    private boolean isSortedInEveryVersion;
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -71,6 +72,12 @@ public final class TurnScope implements Scope {
      */
     public TurnScope doubting(Optional<Set<String>> components) {
         doubtful = components;
+        return this;
+    }
+
+    /** Says whether what this version sorts is known to be sorted in every other, so that a saved order means nothing. */
+    public TurnScope sorting(boolean isSortedInEveryVersion) {
+        this.isSortedInEveryVersion = isSortedInEveryVersion;
         return this;
     }
 
@@ -191,7 +198,12 @@ public final class TurnScope implements Scope {
 
     @Override
     public boolean mayBeRolledBack() {
-        return doubtful.isPresent() && !doubtful.get().isEmpty();
+        return doubtful.isPresent() && !doubtful.get().isEmpty() && !isSortedInEveryVersion;
+    }
+
+    @Override
+    public boolean areUpgradesChecked() {
+        return code == null || code.areUpgradesChecked();
     }
 
     @Override

@@ -8,6 +8,8 @@ import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.LoadedProgram;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistryTest {
     private static final long HOST = Names.host(0);
@@ -109,6 +112,32 @@ class RegistryTest {
                         .outcome()
                         .toString())
                 .contains("key was Long and is now String");
+    }
+
+    @Test
+    void aFieldThatAReleaseRemovedAndAddedAgainKeepsItsFirstValue() {
+        assertThat(changeOfAFieldThatCameBackAfter(2)).contains("its first value has changed");
+    }
+
+    @Test
+    @ExpectedToFail("a release noted nothing of it, and one turn loads only a program's first 12 versions or 4 MiB")
+    void soDoesOneThatItRemovedInItsThirteenthVersion() {
+        assertThat(changeOfAFieldThatCameBackAfter(12)).contains("its first value has changed");
+    }
+
+    private String changeOfAFieldThatCameBackAfter(int versions) {
+        String source = "class App extends Durable<Void> { %s static final int VERSION = %d; }";
+        release(source.formatted("long n = 1;", 1), FrontDesk.Intent.DEPLOY);
+        for (int version = 2; version <= versions + 2; version++) {
+            finish(release(
+                    source.formatted(version == versions + 1 ? "" : "long n = 1;", version), FrontDesk.Intent.UPGRADE));
+        }
+        byte[] jar = Jars.compile(source.formatted("long n = 1;", 0));
+        Schema unmarked = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
+        bench.ask(HOST, "inheritHistory", "app", new Schema(unmarked.parts(), true, false));
+        return release(source.formatted("long n = 2;", 0), FrontDesk.Intent.UPGRADE)
+                .outcome()
+                .toString();
     }
 
     @Test

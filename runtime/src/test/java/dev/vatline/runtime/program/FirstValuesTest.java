@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -87,7 +86,7 @@ class FirstValuesTest {
             String n; A(String given) { n = given; n = n.trim(); }                                  | true  | null
             """)
     void anInitializerRunsThoughAConstructorCouldGoOnToChangeItsField(String members, boolean migrates, String first) {
-        assertThat(upgrade(members + (migrates ? MIGRATION : ""), "n")).isEmpty();
+        assertThat(upgrade(members.replace(" A(", "\nA(") + (migrates ? MIGRATION : ""), "n")).isEmpty();
         assertThat(app.run("")).isEqualTo(first);
     }
 
@@ -97,6 +96,7 @@ class FirstValuesTest {
                 "long n; A(int given) { early = given; n = 500; n += given; }",
                 "long n;\nA(int given) {\nn = 500;\nn += given;\n}",
                 "long above = 1;\nlong n;\nA() {\nn = 500;\nn++;\n}",
+                "long n;\nA() {\nn = 500;\nn++;\n}\nA(int given) {\nn = 500;\n}",
                 "String text; long n; A(String given) { text = given; n = text.length(); n++; }"
             })
     void whatOnlyAConstructorsBodySetsIsZeroForAMigration(String members) {
@@ -104,12 +104,65 @@ class FirstValuesTest {
         assertThat(app.run("")).isEqualTo("0");
     }
 
+    /** Each compiles as its neighbour does, which must give another value. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\nlong n;\nA() {\nn = 500;\nn++;\n}",
+                "\nlong n = 500;\n{\nn++;\n}",
+                "long n; A(int given) { n = 500; n += given; }",
+                "long n = 500; A(int given) { n += given; }"
+            })
+    void whatCouldBeEitherIsRefusedOrParkedUntilTheMigrationAssignsIt(String members) {
+        String adding = members + MIGRATION.replace("old) {}", "old) { n += 7; }");
+        assertThat(upgrade(adding, "n")).startsWith("app.A.n may be new to an object, and its first assignment");
+        app.force(source("int early; " + adding, "", "n"));
+        assertThat(app.run("")).startsWith("parked: WrongType: field A.n").contains("begin a @Migration by");
+
+        assertThat(upgrade(adding.replace("n += 7", "early = early + 1; n = early; n += 7"), "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "if (early > 0) n = 1;", "if (early > 0) return; n = 1;", "n = n + 1;", "g(); n = 1;"})
+    void aMigrationThatMayNotAssignItFirstIsNotEnough(String body) {
+        String members = "long n = 500; A() { n++; } void g() { early = (int) n; }";
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }")))
+                .contains("its first assignment may be");
+    }
+
     @Test
-    @ExpectedToFail("this constructor compiles as an initializer and a block would, so its first statement is run")
-    void soItIsWithNoParameterAndNoInitializerAbove() {
-        assertThat(upgrade("\nlong n;\nA() {\nn = 500;\nn++;\n}" + MIGRATION, "n"))
-                .isEmpty();
-        assertThat(app.run("")).isEqualTo("0");
+    void anOptionalThatCouldBeEitherIsRefusedWithNoMigrationToo() {
+        assertThat(upgrade("Optional<Long> n; A() { n = Optional.of(1L); if (early > 0) n = Optional.empty(); }"))
+                .contains("its first assignment may be");
+    }
+
+    @Test
+    void withNoLineNumbersItCouldAlwaysBeEither() {
+        String members = "int early;\nlong n = 500;\nA(int given) {\nn += given;\n}" + MIGRATION;
+        assertThat(app.upgrade(Jars.compile(source(members, "", "n"), "-g:none"), true))
+                .singleElement()
+                .asString()
+                .contains("its first assignment may be");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            List<Long> n = new ArrayList<>(); A() { n.add(1L); } | []
+            long n = 0; A() { n++; }                             | 0
+            """)
+    void thatDoesNotMatterIfBothGiveTheSameValue(String members, String first) {
+        assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo(first);
+    }
+
+    @Test
+    void norIfEveryObjectHasTheField() {
+        String members = "long n = 500; A() { n++; }";
+        Versions always = new Versions(source(members, "", "n"));
+        assertThat(always.upgrade(source(members + MIGRATION, "", "n"))).isEmpty();
+        assertThat(always.upgrade(source(members + MIGRATION, "", "(n + 1)"))).isEmpty();
+        assertThat(always.run("")).isEqualTo("502");
     }
 
     @ParameterizedTest
@@ -119,7 +172,6 @@ class FirstValuesTest {
                 "long above = 1;\nA() {\nn++;\n}\nlong n = 100;",
                 "long n = 100;\nA(int given) {\nn += given;\n}",
                 "A(int given) {\nn += given;\n}\nlong n = 100;",
-                "long n = 100;\n{\nif (early > 0) n++;\n}",
                 "{ int local = 1; early = local; }\nlong n = 100;\nA() {\nn++;\n}"
             })
     void anInitializerOnItsOwnLineIsNotTakenForThat(String members) {

@@ -8,7 +8,6 @@ import dev.vatline.wire.Act;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a newer version saved is still there after an older one has run. */
 class RollbacksTest {
@@ -83,17 +82,6 @@ class RollbacksTest {
         app.force(source("enum Day { MON, SUN } " + second, "", "q"));
         app.leaveToTheFirstRelease();
         assertThat(app.run("")).isEqualTo(sorted);
-    }
-
-    /** The list stands for the first release's set. After a removal, each upgrade or move installs the program with doubts. */
-    @Test
-    @ExpectedToFail("a removal is taken for a rollback, so the order looks like a later version's")
-    void soItDoesAfterARemoval() {
-        String day = "enum Day { MON, SUN } ";
-        Versions app = new Versions(
-                source(day + "record R(long a, long b) {} R r; List<Day> q = List.of(Day.SUN, Day.MON);", "", "0"));
-        app.force(source(day + "record R(long a) {} R r; EnumSet<Day> q;", "", "q"));
-        assertThat(app.run("")).isEqualTo("[MON, SUN]");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one version of a program does with the state that another saved. */
 class VersionsTest {
@@ -193,6 +194,16 @@ class VersionsTest {
         released.stopChecking();
         released.force(source(table, "", "b.get(1L)"));
         assertThat(List.of(released.run(""), released.run(""))).containsOnly("null");
+    }
+
+    /** It is saved just as one whose class had that table all along, and has only lost the field. */
+    @Test
+    @ExpectedToFail("an object of a release does not say which tables its class had")
+    void aTableThatTookAFieldsPlaceInAnObjectOfAReleaseDoesNotStartEmpty() {
+        Versions released = new Versions(source("Map<Long, Long> a = Map.of(1L, 5L);", "", "0"));
+        released.stopChecking();
+        released.force(source("Table<Long, Long> b = table();", "", "b.get(1L)"));
+        assertThat(released.run("")).startsWith("parked");
     }
 
     @Test
