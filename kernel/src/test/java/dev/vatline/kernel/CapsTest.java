@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pacing and cuts, with caps of a few messages. Each message counts as 1,000 bytes. */
 class CapsTest {
@@ -156,21 +156,56 @@ class CapsTest {
         assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 
-    @Test
-    @ExpectedToFail("an earlier build did not note which objects' rows mention them, and rows are not searched")
-    void aReferenceToItselfInARowOfAnEarlierBuildStaysBrokenToo() {
-        long object = refuseASendToItself("row", this::noteRowsAsAnEarlierBuildDid);
-        assertThat(client.ask(object, "again")).isInstanceOf(Outcome.Failure.class);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12_000})
+    void aReferenceToItselfInARowOfAnEarlierBuildStaysBrokenToo(int rowsBefore) {
+        long object = refuseASendToItself("row", made -> {
+            putOtherRows(made, rowsBefore);
+            noteRowsAsAnEarlierBuildDid(made, RowHistory.MENTIONING_OWNER);
+        });
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+            script.rig.clock.runFor(60_000);
+        }
+        client.tell(object, "renew");
+        script.settle();
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5, 0", "true, 12000, 1", "false, 12000, 0"})
+    void anObjectWhoseRowsMentionOnlyOthersIsWholeOnceThatIsKnown(boolean isOld, int rows, int refusals) {
+        long object = refuseASendToItself("forget", made -> {
+            putOtherRows(made, rows);
+            if (isOld) {
+                noteRowsAsAnEarlierBuildDid(made, RowHistory.MENTIONING_OTHERS);
+            }
+        });
+        for (int attempt = 0; attempt < refusals; attempt++) {
+            assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+            script.rig.clock.runFor(60_000);
+        }
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    private void putOtherRows(long object, int count) {
+        script.on("others", play -> {
+            for (int i = 0; i < count; i++) {
+                byte[] key = {0, (byte) (i >> 8), (byte) i};
+                play.act(new Act.Put(play.self(), key, i == 0 ? value("", play.argument(0)) : value("")));
+            }
+        });
+        client.ask(object, "others", sink);
     }
 
     @SuppressWarnings("EnumOrdinal") // It is stored by position, at the row's end.
-    private void noteRowsAsAnEarlierBuildDid(long object) {
+    private void noteRowsAsAnEarlierBuildDid(long object, RowHistory noted) {
         script.settle();
         Machine machine = script.rig.machines.get(1);
         machine.crash(100);
         byte[] key = Key.toBytes(Space.EXPORTS, object, 0);
         byte[] export = machine.rows.get(key).clone();
-        assertThat(export).endsWith(RowHistory.MENTIONING_OWNER.ordinal());
+        assertThat(export).endsWith(noted.ordinal());
         export[export.length - 1] = (byte) RowHistory.MENTIONING.ordinal();
         machine.rows.put(key, export);
         script.settle();

@@ -12,6 +12,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
@@ -23,6 +24,9 @@ public final class Exports {
     }
 
     public States states = (_, _) -> null;
+
+    /** Looks through some more of the rows that an earlier build saved, and says what is then known of them. */
+    public LongFunction<RowHistory> oldRows = _ -> RowHistory.MENTIONING;
 
     private final Table<Export> exports;
     private final int self;
@@ -64,7 +68,7 @@ public final class Exports {
     /** Follows each change to an object's fields. One that lets go of itself is whole when it next has itself. */
     public void noteState(long object, @Nullable Value before, Value after) {
         Export export = mentions(before, object) && !mentions(after, object) ? exports.peek(object, 0) : null;
-        if (export != null && export.cutForOwner != null && export.rows != RowHistory.MENTIONING_OWNER) {
+        if (export != null && export.cutForOwner != null && !export.rows.mayMentionOwner()) {
             Objects.requireNonNull(exports.edit(object, 0)).cutForOwner = null;
         }
     }
@@ -144,9 +148,14 @@ public final class Exports {
     /** Remembers that a vat's reference is broken, if the object is its own and may have saved that reference. */
     void breakForOwner(long vat, long object, Outcome.Failure cut) {
         Export export = exports.peek(object, 0);
-        if (export == null
-                || export.vat != vat
-                || !(export.rows == RowHistory.MENTIONING_OWNER || mentions(states.of(vat, object), object))) {
+        if (export == null || export.vat != vat) {
+            return;
+        }
+        if (export.rows == RowHistory.MENTIONING) {
+            export = Objects.requireNonNull(exports.edit(object, 0));
+            export.rows = oldRows.apply(object);
+        }
+        if (!export.rows.mayMentionOwner() && !mentions(states.of(vat, object), object)) {
             return;
         }
         if (cut.equals(Errors.stranded())) {
@@ -176,7 +185,7 @@ public final class Exports {
         return cut;
     }
 
-    static boolean mentions(@Nullable Value value, long name) {
+    public static boolean mentions(@Nullable Value value, long name) {
         if (value != null) {
             for (long each : value.references()) {
                 if (each == name) {

@@ -15,22 +15,30 @@ public enum RowHistory {
     GROWING,
     /** Some have been removed. The store should now know which rows are new, so that a short life leaves no trace. */
     CHANGING,
-    /** One has mentioned a name. A change must now release what the old row mentioned. */
+    /** One has mentioned a name, and an earlier build did not note whether it was the object's own. */
     MENTIONING,
     /** One has mentioned the object itself, which no c-list counts. */
-    MENTIONING_OWNER;
+    MENTIONING_OWNER,
+    /** One has mentioned another name. A change must now release what the old row mentioned. */
+    MENTIONING_OTHERS;
 
     /** @param row null for a removal */
     RowHistory after(long owner, @Nullable Value row) {
         if (Exports.mentions(row, owner)) {
             return MENTIONING_OWNER;
+        } else if (mayMentionOwner()) {
+            return this;
         }
-        RowHistory change = row == null ? CHANGING : row.references().length > 0 ? MENTIONING : GROWING;
+        RowHistory change = row == null ? CHANGING : row.references().length > 0 ? MENTIONING_OTHERS : GROWING;
         return BinaryOperator.<RowHistory>maxBy(Comparator.naturalOrder()).apply(this, change);
+    }
+
+    boolean mayMentionOwner() {
+        return this == MENTIONING || this == MENTIONING_OWNER;
     }
 
     /** Whether a row must be fetched before {@code row} replaces it, or before it is removed if that is null. */
     public boolean needsOldRow(@Nullable Value row) {
-        return this == MENTIONING || this == MENTIONING_OWNER || (this == CHANGING && row != null);
+        return mayMentionOwner() || this == MENTIONING_OTHERS || (this == CHANGING && row != null);
     }
 }

@@ -46,6 +46,7 @@ public final class Heap {
         this.exports = exports;
         states = store.table(Space.STATES, Value::write, Value::read);
         exports.states = states::peek;
+        exports.oldRows = new OwnerSearch(store, this)::proceed;
     }
 
     @Nullable
