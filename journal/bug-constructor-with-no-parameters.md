@@ -7,7 +7,7 @@ Found by: an independent tester (a model), on real nodes that held the release's
 **Cause.** [A constructor's lines tell its statements from initializers](bug-stricter-checks-hit-old-programs.md). They were ignored if it had no parameters, since the compiler's own constructor spans the class.
 Whatever was not known to be a statement was then run.
 
-**Fix.** An assignment is now the constructor's, an initializer, or unclear. The compiler's constructor is the only one and starts at the class's first line, so the lines of any other count.
+**Fix.** An assignment is now the constructor's, an initializer, or unclear. The compiler's constructor is the only one, is as public as its class and starts at the class's first line, so the lines of any other count.
 What is left compiles just as `long cents = 500; { ... }` does, whose initializer must run. So does an assignment on a constructor's first or last line, or in a class with no line numbers.
 
 Going back to the release's rule, which ran none of these, would give [the opposite wrong answer](bug-first-values.md). So an upgrade is refused if an object may lack such a field, and one that was accepted earlier parks the object.

@@ -79,5 +79,6 @@ No rule can cure either without breaking another promise. In each there are two 
 | It starts, its clock says two days later, and no peer answers | It was off for two days, so its overdue timers must fire, though its peers may never return | It was off for a minute, so they must not |
 | A call arrives, and both its clocks are where it expects them | Nothing has happened, so it must serve, though its peers may be down | It was suspended for two days, so it must ask them first |
 
-So a cure makes a single replica need another node for every batch, which is what three replicas already do. Two nodes whose clocks disagree after an outage are in the same position, since
+A cluster of one node has no other clock at all, so there no waiting could tell them apart either. Putting off timers afterwards does not mend the second: the turn has already seen a stale `now()`, and may have
+saved or sent a deadline that it made from that. So a cure makes a single replica need another node for every batch, which is what three replicas already do. Two nodes whose clocks disagree after an outage are in the same position, since
 each history has the other's clock wrong. There they wait, as a third node or an operator can end that.

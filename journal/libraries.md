@@ -39,9 +39,13 @@ One run of each on three real nodes, on 32 cores with a load average of 70 to 10
 |---|---|
 | Judge it as the program's is judged | Every library has caches and lazy fields. |
 | A loader for each vat | Each vat would load and compile Jackson again. Not built. |
-| Drop the loaders after each turn that fails | Any caller could then cost a thread half a second with one refused call. A turn that succeeds would still leave state for other vats, and lose it at a failover. Not built. |
+| Drop the loaders after each turn that fails | Built, and taken out. It passes `LibrariesTest.aFailedTurn*`, but a refused call that uses Jackson took 171 and 229 ms in place of 0.3 and 1.2 (medians of 31, two runs, at a load average of 100 on 32 cores). So any caller could stall a kernel. A turn that succeeds still leaves state for other vats, and loses it at a failover. |
 | Undo a library's writes | Most are inside the JDK's collections, which are not rewritten. Not built. |
 | **Call it a cache, and drop it when it may be damaged** | Chosen. An abort can strike half way through an update or an initializer, so one that has a library on its stack replaces both loaders. |
+
+No cheaper rule is right. A memoized serializer and a memoized list of payment ids are the same writes to the same JDK classes, so whatever is done to one is done to the other. A turn is
+independent of unsaved state only if it never sees what another wrote there, and then every turn pays those 200 ms to fill the caches again. Refusing a turn that writes refuses Jackson's first call.
+Saving the writes would mean saving classes, method handles and lambdas, which no other node could read.
 
 That trusts a program's author not to keep real state in a static library object, and no check can tell state from a cache. Two catch the usual mistakes. One calls
 `clear()`, `invalidateAll()` and `reset()` on each such object, and refuses the program if any works: a static Guava `Cache` of payment ids forgets them at a failover.

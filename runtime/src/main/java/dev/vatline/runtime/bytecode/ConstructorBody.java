@@ -1,11 +1,14 @@
 package dev.vatline.runtime.bytecode;
 
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.util.List;
 
 /** Tells a constructor's own statements from the initializers that the compiler has put before them, as far as that shows. */
@@ -24,7 +27,7 @@ final class ConstructorBody {
     private int line;
     private boolean hasUsedAParameter;
 
-    ConstructorBody(MethodModel constructor, CodeModel code, boolean isTheOnlyOne) {
+    ConstructorBody(MethodModel constructor, CodeModel code, ClassModel owner) {
         parameterSlots = constructor.methodTypeSymbol().parameterList().stream()
                 .mapToInt(type -> TypeKind.from(type).slotSize())
                 .sum();
@@ -35,7 +38,19 @@ final class ConstructorBody {
         firstLine = lines.isEmpty() ? 0 : lines.getFirst();
         lastLine = lines.isEmpty() ? 0 : lines.getLast();
         // The compiler's own constructor has lines that span the class, and none above its first.
-        isWritten = parameterSlots > 0 || !isTheOnlyOne || lines.stream().anyMatch(other -> other < firstLine);
+        isWritten = !isLikeTheCompilers(constructor, owner) || lines.stream().anyMatch(other -> other < firstLine);
+    }
+
+    /** That is a class's only one, has no parameters, and is as public as the class. A protected class counts as public. */
+    private static boolean isLikeTheCompilers(MethodModel constructor, ClassModel owner) {
+        boolean isPublic =
+                constructor.flags().has(AccessFlag.PUBLIC) || constructor.flags().has(AccessFlag.PROTECTED);
+        return constructor.methodTypeSymbol().parameterCount() == 0
+                && isPublic == owner.flags().has(AccessFlag.PUBLIC)
+                && owner.methods().stream()
+                                .filter(method -> method.methodName().equalsString(ConstantDescs.INIT_NAME))
+                                .count()
+                        == 1;
     }
 
     /** Takes each statement in turn, and says whether it is the constructor's own. */

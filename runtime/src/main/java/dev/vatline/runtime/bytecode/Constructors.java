@@ -70,11 +70,10 @@ final class Constructors {
 
     Constructors(ClassModel model) {
         this.model = model;
-        List<MethodModel> all = model.methods().stream()
-                .filter(method -> method.methodName().equalsString(ConstantDescs.INIT_NAME))
-                .toList();
-        for (MethodModel method : all) {
-            method.code().ifPresent(code -> read(code, new ConstructorBody(method, code, all.size() == 1)));
+        for (MethodModel method : model.methods()) {
+            if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+                method.code().ifPresent(code -> read(code, new ConstructorBody(method, code, model)));
+            }
         }
         ofEachConstructor.forEach(initializers::putAll);
         Map.copyOf(initializers).forEach((field, initializer) -> {

@@ -97,6 +97,7 @@ class FirstValuesTest {
                 "long n;\nA(int given) {\nn = 500;\nn += given;\n}",
                 "long above = 1;\nlong n;\nA() {\nn = 500;\nn++;\n}",
                 "long n;\nA() {\nn = 500;\nn++;\n}\nA(int given) {\nn = 500;\n}",
+                "long n;\npublic A() {\nn = 500;\nn++;\n}",
                 "String text; long n; A(String given) { text = given; n = text.length(); n++; }"
             })
     void whatOnlyAConstructorsBodySetsIsZeroForAMigration(String members) {
