@@ -3,6 +3,7 @@ package dev.vatline.runtime.bytecode;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.LineNumber;
@@ -17,11 +18,15 @@ final class ConstructorBody {
     enum Place {
         OUTSIDE,
         INSIDE,
-        UNCLEAR
+        /** It may be either, since the class has a constructor or a block there. */
+        UNCLEAR,
+        /** As far as can be seen, the constructor is the compiler's and has only fields' initializers. */
+        AS_IF_OUTSIDE
     }
 
     private final int parameterSlots;
     private final boolean isWritten;
+    private final boolean hasAClosingLine;
     private final int firstLine;
     private final int lastLine;
     private int line;
@@ -39,12 +44,18 @@ final class ConstructorBody {
         lastLine = lines.isEmpty() ? 0 : lines.getLast();
         // The compiler's own constructor has lines that span the class, and none above its first.
         isWritten = !isLikeTheCompilers(constructor, owner) || lines.stream().anyMatch(other -> other < firstLine);
+        List<CodeElement> steps = code.elementStream()
+                .filter(element -> element instanceof Instruction || element instanceof LineNumber)
+                .toList();
+        hasAClosingLine = steps.size() > 1
+                && steps.get(steps.size() - 2) instanceof LineNumber
+                && lines.indexOf(lastLine) == lines.size() - 1;
     }
 
     /** That is a class's only one, has no parameters, and is as public as the class. A protected class counts as public. */
     private static boolean isLikeTheCompilers(MethodModel constructor, ClassModel owner) {
-        boolean isPublic =
-                constructor.flags().has(AccessFlag.PUBLIC) || constructor.flags().has(AccessFlag.PROTECTED);
+        boolean isPublic = constructor.flags().has(AccessFlag.PUBLIC)
+                || constructor.flags().has(AccessFlag.PROTECTED);
         return constructor.methodTypeSymbol().parameterCount() == 0
                 && isPublic == owner.flags().has(AccessFlag.PUBLIC)
                 && owner.methods().stream()
@@ -65,6 +76,9 @@ final class ConstructorBody {
         if (hasUsedAParameter || (isWritten && line > firstLine && line < lastLine)) {
             return Place.INSIDE;
         }
-        return line < firstLine || line > lastLine ? Place.OUTSIDE : Place.UNCLEAR;
+        if (line < firstLine || line > lastLine) {
+            return Place.OUTSIDE;
+        }
+        return isWritten || hasAClosingLine ? Place.UNCLEAR : Place.AS_IF_OUTSIDE;
     }
 }

@@ -66,6 +66,8 @@ final class Constructors {
     private final Set<String> constructed = new TreeSet<>();
     private final Set<String> setInABody = new HashSet<>();
     private final Set<String> setOutsideABody = new HashSet<>();
+    private final Set<String> mayBeStatements = new HashSet<>();
+    private final Set<String> outOfOrder = new HashSet<>();
     private final Set<String> followed = new HashSet<>();
 
     Constructors(ClassModel model) {
@@ -108,8 +110,21 @@ final class Constructors {
                 .toList();
     }
 
+    /** Those of the {@link #initializers} that may have been written as statements, in a constructor or a block. */
+    Map<String, Initializer> statements() {
+        Map<String, Initializer> found = new TreeMap<>(initializers);
+        found.keySet()
+                .removeIf(field -> !outOfOrder.contains(field)
+                        && (setOutsideABody.contains(field) || !mayBeStatements.contains(field)));
+        return found;
+    }
+
     private void read(CodeModel code, ConstructorBody body) {
         Map<String, Initializer> found = new HashMap<>();
+        List<String> declared = model.fields().stream()
+                .map(field -> field.fieldName().stringValue())
+                .toList();
+        int furthest = 0;
         boolean callsSuper = false;
         for (List<CodeElement> statement : statements(code)) {
             ConstructorBody.Place place = body.placeOf(statement, callsSuper);
@@ -122,11 +137,23 @@ final class Constructors {
             if (initializer == null
                     || found.putIfAbsent(initializer.assignment().name().stringValue(), initializer) != null) {
                 statement.forEach(this::noteEffects);
-            } else if (place == ConstructorBody.Place.INSIDE) {
-                setInABody.add(initializer.assignment().name().stringValue());
-            } else if (place == ConstructorBody.Place.OUTSIDE) {
-                setOutsideABody.add(initializer.assignment().name().stringValue());
+                continue;
             }
+            String field = initializer.assignment().name().stringValue();
+            switch (place) {
+                case INSIDE -> {
+                    setInABody.add(field);
+                    mayBeStatements.add(field);
+                }
+                case UNCLEAR -> mayBeStatements.add(field);
+                case OUTSIDE -> setOutsideABody.add(field);
+                case AS_IF_OUTSIDE -> {}
+            }
+            // Initializers run in the order of their fields.
+            if (declared.indexOf(field) < furthest) {
+                outOfOrder.add(field);
+            }
+            furthest = Math.max(furthest, declared.indexOf(field));
         }
         if (callsSuper) {
             ofEachConstructor.add(found);

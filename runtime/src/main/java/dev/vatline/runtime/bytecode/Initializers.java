@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Initializers {
     /** Follows the name of a field that {@link #isUnclear}. */
     public static final String UNCLEAR_ADVICE =
-            "its first assignment may be an initializer or the constructor's own, which does not run for old objects:"
-                    + " begin a @Migration by assigning it";
+            "its first assignment may be the constructor's own, which does not run for old objects: write it as an"
+                    + " initializer, on a line above a constructor, or begin a @Migration by assigning it";
 
     /** The method that returns a field's first value is named for it, after this. */
     private static final String INITIAL = "$initial$";
@@ -48,7 +49,13 @@ public final class Initializers {
     /** An empty method with this prefix marks a field whose initializer may be a constructor's statement. */
     private static final String UNCLEAR = "$unclear$";
 
-    /** One with this prefix, a form and such a field says that the migration from that form starts by assigning it. */
+    /** One with this prefix marks a field that may be set by a statement which uses the object or the time. */
+    private static final String STATEMENT = "$statement$";
+
+    /** One with this prefix says that the statement uses the object's other fields, so that it is never run. */
+    private static final String STATEFUL = "$stateful$";
+
+    /** One with this prefix, a form and a field says that the migration from that form starts by assigning it. */
     private static final String OVERWRITTEN = "$overwritten$";
 
     /** An empty method of this name marks a class that has the others. */
@@ -62,7 +69,8 @@ public final class Initializers {
         protected Map<String, Method> computeValue(Class<?> type) {
             Map<String, Method> methods = new HashMap<>();
             for (Method method : holder(type).getDeclaredMethods()) {
-                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
+                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, STATEMENT, STATEFUL, OVERWRITTEN)
+                        .anyMatch(method.getName()::startsWith)) {
                     method.setAccessible(true);
                     methods.put(method.getName(), method);
                 }
@@ -90,14 +98,31 @@ public final class Initializers {
     }
 
     public static boolean hasInitializer(Field field) {
-        return METHODS.get(field.getDeclaringClass()).containsKey(INITIAL + field.getName());
+        return isMarked(field, INITIAL);
     }
 
     /** Whether an object that was saved in this form could end with another value, if what looks like the field's initializer is none. */
     public static boolean isUnclear(Field field, int form) {
-        Map<String, Method> methods = METHODS.get(field.getDeclaringClass());
-        return methods.containsKey(UNCLEAR + field.getName())
-                && !methods.containsKey(OVERWRITTEN + form + "$" + field.getName());
+        return isMarked(field, UNCLEAR) && !isOverwritten(field, form);
+    }
+
+    /** Whether the migration from this form begins by assigning a field that is unclear, or set by a statement. */
+    public static boolean isOverwritten(Field field, int form) {
+        return isMarked(field, OVERWRITTEN + form + "$");
+    }
+
+    private static boolean isMarked(Field field, String prefix) {
+        return METHODS.get(field.getDeclaringClass()).containsKey(prefix + field.getName());
+    }
+
+    /** Whether what stands for the field's initializer may be a constructor's statement that uses the object or the time. */
+    public static boolean isStatement(Field field) {
+        return isMarked(field, STATEMENT);
+    }
+
+    /** Whether that statement uses other fields too, which in an old object are not what the constructor had. */
+    public static boolean isStateful(Field field) {
+        return isMarked(field, STATEFUL);
     }
 
     /** The instructions that give each of a class's fields its first value, by the field's name. */
@@ -148,8 +173,20 @@ public final class Initializers {
                     });
         });
         constructors.constructed().forEach(field -> addMark(CONSTRUCTED + field, out));
-        for (String field : constructors.unclear()) {
-            addMark(UNCLEAR + field, out);
+        Set<String> doubted = new TreeSet<>(constructors.unclear());
+        doubted.forEach(field -> addMark(UNCLEAR + field, out));
+        constructors.statements().forEach((field, statement) -> {
+            Dependence needs =
+                    new Dependence(model, statement, constructors.initializers().keySet());
+            if (needs.dependsOnWhen()) {
+                addMark(STATEMENT + field, out);
+                doubted.add(field);
+            }
+            if (needs.usesState()) {
+                addMark(STATEFUL + field, out);
+            }
+        });
+        for (String field : doubted) {
             Migrations.overwriting(field, model).forEach(form -> addMark(OVERWRITTEN + form + "$" + field, out));
         }
     }

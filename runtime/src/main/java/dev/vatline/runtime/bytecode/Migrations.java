@@ -31,8 +31,9 @@ final class Migrations {
         return method.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                 .flatMap(attribute -> attribute.annotations().stream())
                 .filter(annotation -> annotation.className().equalsString(Migration.class.descriptorString()))
-                .map(annotation ->
-                        ((AnnotationValue.OfInt) annotation.elements().getFirst().value()).intValue());
+                .map(annotation -> ((AnnotationValue.OfInt)
+                                annotation.elements().getFirst().value())
+                        .intValue());
     }
 
     private static boolean overwrites(CodeModel code, String field) {

@@ -193,7 +193,8 @@ public final class KernelPrograms implements Programs {
         return installation.doubtful().isPresent()
                 && findHostRow("histories", delivery.program(), delivery) instanceof Schema history
                 && Stream.concat(Stream.of(installation.current()), installation.staged().stream())
-                        .map(digest -> Schema.of(jar(digest, delivery), load(digest, delivery).durableTypes()))
+                        .map(digest -> Schema.of(
+                                jar(digest, delivery), load(digest, delivery).durableTypes()))
                         .allMatch(history::keepsSorted);
     }
 

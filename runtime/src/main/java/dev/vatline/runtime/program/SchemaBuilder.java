@@ -109,12 +109,20 @@ final class SchemaBuilder {
         type.slots().forEach((field, slot) -> {
             String path = Schema.fieldPath(parent, field);
             boolean isInitialized = Initializers.hasInitializer(slot.field());
-            mark(path, Mark.NEEDS_VALUE, form == type.form() && needsConstructor.test(slot.field()));
+            mark(
+                    path,
+                    Mark.NEEDS_VALUE,
+                    form == type.form()
+                            && (needsConstructor.test(slot.field()) || Initializers.isStatement(slot.field())));
             mark(path, Mark.INITIALIZED, isInitialized);
             mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
             String absent = Literals.ofDefault(slot.shape().ofAbsent());
             String first = code.fingerprintOfInitializer(slot.field()).orElse(absent);
             mark(path, Mark.UNCLEAR, Initializers.isUnclear(slot.field(), form) && !first.equals(absent));
+            mark(
+                    path,
+                    Mark.UNCLEAR,
+                    Initializers.isStatement(slot.field()) && !Initializers.isOverwritten(slot.field(), form));
             add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, first);
         });
     }

@@ -11,6 +11,7 @@ import dev.vatline.values.UnknownComponents;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -134,18 +135,25 @@ final class SavedFields {
                     throw ValueException.wrongType(
                             "the object was saved without it, and only its constructor sets it: add a @Migration");
                 }
-                Object first = Initializers.run(
-                        slot.field(), object.instance(), slot.shape().ofAbsent());
-                if (Initializers.isUnclear(slot.field(), form)
-                        && !RoundTrip.isSame(first, slot.shape().ofAbsent())) {
-                    throw ValueException.wrongType(
-                            "the object was saved without it, and " + Initializers.UNCLEAR_ADVICE);
-                }
-                ObjectType.set(slot.field(), object.instance(), first);
+                ObjectType.set(slot.field(), object.instance(), firstValue(slot, object, form));
             } catch (ValueException error) {
                 throw error.in(SavedState.place(type, slot.label().text()));
             }
         }
+    }
+
+    private static @Nullable Object firstValue(ObjectType.Slot slot, LiveObject object, int form) {
+        Field field = slot.field();
+        Object absent = slot.shape().ofAbsent();
+        if (Initializers.isStatement(field) && Initializers.isOverwritten(field, form)) {
+            return absent;
+        } else if (!Initializers.isStateful(field)) {
+            Object first = Initializers.run(field, object.instance(), absent);
+            if (!Initializers.isUnclear(field, form) || RoundTrip.isSame(first, absent)) {
+                return first;
+            }
+        }
+        throw ValueException.wrongType("the object was saved without it, and " + Initializers.UNCLEAR_ADVICE);
     }
 
     private static int ancestors(Class<?> type) {

@@ -24,8 +24,8 @@ class FirstReleaseOrdersTest {
 
     private final Bench bench = new Bench(
             "app",
-            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader())
-                    .programs(Settings.DEFAULT)::run);
+            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
+                    ::run);
     private long sleeper;
 
     @BeforeEach
@@ -54,7 +54,8 @@ class FirstReleaseOrdersTest {
     @Test
     void butAnOrderIsKeptOnceSomeVersionHasHadAnUnsortedType() {
         itIsSortedAfterARemoval();
-        finish(release("List<Day> days = List.of(Day.SUN, Day.MON); record R(long a) {} R r;", FrontDesk.Intent.UPGRADE));
+        finish(release(
+                "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a) {} R r;", FrontDesk.Intent.UPGRADE));
         install();
         long later = bench.create("app.A");
 

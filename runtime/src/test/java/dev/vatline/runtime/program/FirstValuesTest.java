@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -86,7 +87,8 @@ class FirstValuesTest {
             String n; A(String given) { n = given; n = n.trim(); }                                  | true  | null
             """)
     void anInitializerRunsThoughAConstructorCouldGoOnToChangeItsField(String members, boolean migrates, String first) {
-        assertThat(upgrade(members.replace(" A(", "\nA(") + (migrates ? MIGRATION : ""), "n")).isEmpty();
+        assertThat(upgrade(members.replace(" A(", "\nA(") + (migrates ? MIGRATION : ""), "n"))
+                .isEmpty();
         assertThat(app.run("")).isEqualTo(first);
     }
 
@@ -120,7 +122,8 @@ class FirstValuesTest {
         app.force(source("int early; " + adding, "", "n"));
         assertThat(app.run("")).startsWith("parked: WrongType: field A.n").contains("begin a @Migration by");
 
-        assertThat(upgrade(adding.replace("n += 7", "early = early + 1; n = early; n += 7"), "n")).isEmpty();
+        assertThat(upgrade(adding.replace("n += 7", "early = early + 1; n = early; n += 7"), "n"))
+                .isEmpty();
         assertThat(app.run("")).isEqualTo("8");
     }
 
@@ -178,6 +181,64 @@ class FirstValuesTest {
     void anInitializerOnItsOwnLineIsNotTakenForThat(String members) {
         assertThat(upgrade("\n" + members + MIGRATION, "n")).isEmpty();
         assertThat(app.run("")).isEqualTo("100");
+    }
+
+    /** {@code early} stands for a balance, which has changed since the object was made. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "final long n; final long m;\nA(int given) {\nearly = given;\nm = 1000;\nn = 5 * m;\n}",
+                "long n;\nA(int given) {\nearly = given;\nn = early;\n}",
+                "long n; long grant() { early += 500; return 500; }\nA(int given) {\nearly = given;\nn = grant();\n}",
+                "long n;\nA(int given) { n = early; early = given; }",
+                "long n;\nA() {\nn = early;\n}",
+                "long n; long m = 1000; { n = 5 * m; }",
+                "Optional<Integer> n;\nA(int given) {\nearly = given;\nn = Optional.of(early);\n}"
+            })
+    void aConstructorsStatementThatUsesOtherFieldsNeverRunsOnAnOldObject(String members) {
+        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
+        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
+        app.force(source("int early; " + members, "", "n"));
+        assertThat(app.run("")).startsWith("parked: WrongType: field A.n");
+
+        String assigning = MIGRATION
+                .replace("old) {}", "old) { n = %s; }")
+                .formatted(members.startsWith("Optional") ? "Optional.of(7)" : "7");
+        assertThat(upgrade(members.replace("final ", "") + assigning, "n + ' ' + early"))
+                .isEmpty();
+        assertThat(app.run("")).matches("(7|Optional\\[7]) 0");
+    }
+
+    @Test
+    @ExpectedToFail("this compiles as an initializer on the class's first line does, which must run")
+    void norDoesItInAConstructorThatLooksLikeTheCompilers() {
+        assertThat(upgrade("long n;\nA() { n = early; }")).isNotEmpty();
+    }
+
+    @Test
+    void oneThatOnlyAsksTheTimeIsRefusedButGoesOnIfAReleaseAcceptedIt() {
+        String members = "Instant n;\nA(int given) {\nearly = given;\nn = now();\n}";
+        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
+        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
+        app.force(source("int early; " + members, "", "n"));
+        assertThat(app.run("")).startsWith("1970-");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "long n;\nA(int given) {\nearly = given;\nn = 5000;\n}",
+                "final long m; final long n;\nA(int given) {\nearly = given;\nm = 1000;\nn = 5 * m;\n}",
+                "long n; Table<Long, Long> t;\nA(int given) {\nearly = given;\nt = table();\nn = 5000;\n}",
+                "\nlong n = early + 5000;\nA(int given) {\nearly = given;\n}",
+                "\nA(int given) {\nearly = given;\n}\nlong n = early + 5000;",
+                "\nlong m = 1000;\nlong n = 5 * m;",
+                "\nlong m = 1000;\nlong n = List.of(m)\n.stream()\n.mapToLong(x -> 5 * x)\n.sum();",
+                "\nlong m = 1000;\nlong n =\nearly > 0\n? 1\n: 5 * m;"
+            })
+    void whatIsAnInitializerOrAsGoodAsOneStillRuns(String members) {
+        assertThat(upgrade(members, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("5000");
     }
 
     @Test

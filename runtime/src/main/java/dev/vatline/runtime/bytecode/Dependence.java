@@ -1,0 +1,109 @@
+package dev.vatline.runtime.bytecode;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** What a constructor's assignment needs of its object. If that is nothing, it gives an old object what it gives a new one. */
+final class Dependence {
+    private static final Pattern SIMPLE = Pattern.compile("[ZBCSIJFD]|Ljava/(lang/String|(math|time)/\\w+);");
+
+    private static final Set<String> CLOCKS = Set.of("now", "currentTimeMillis");
+
+    private final ClassModel model;
+    private final List<CodeElement> value;
+
+    /** The fields that are what the constructor made them, by the time that this one is given its value. */
+    private final Set<String> fixed = new HashSet<>();
+
+    private final Set<String> followed = new HashSet<>();
+
+    /** @param initialized the fields that an old object is given one by one, as they are declared */
+    Dependence(ClassModel model, Constructors.Initializer statement, Set<String> initialized) {
+        this.model = model;
+        // The first loads the object whose field is set.
+        value = statement.value().stream()
+                .filter(Instruction.class::isInstance)
+                .skip(1)
+                .toList();
+        boolean isEarlier = true;
+        for (FieldModel field : model.fields()) {
+            String name = field.fieldName().stringValue();
+            isEarlier &= !statement.assignment().name().equalsString(name);
+            if (field.flags().has(AccessFlag.FINAL)
+                    && SIMPLE.matcher(field.fieldType().stringValue()).matches()
+                    && (isEarlier || !initialized.contains(name))) {
+                fixed.add(name);
+            }
+        }
+    }
+
+    /** Whether it could give another value later: it asks the time, or uses the object for anything but a fixed field. */
+    boolean dependsOnWhen() {
+        return usesTheObject()
+                || value.stream()
+                        .anyMatch(element -> element instanceof InvokeInstruction call
+                                && call.opcode() == Opcode.INVOKESTATIC
+                                && CLOCKS.contains(call.name().stringValue()));
+    }
+
+    private boolean usesTheObject() {
+        for (int i = 0; i < value.size(); i++) {
+            if (value.get(i) instanceof LoadInstruction
+                    && !(i + 1 < value.size()
+                            && value.get(i + 1) instanceof FieldInstruction access
+                            && isFixed(access))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it, or a method of its class that it calls, reads or sets any other field. */
+    boolean usesState() {
+        followed.clear();
+        return usesTheObject() && value.stream().anyMatch(this::usesState);
+    }
+
+    private boolean usesState(CodeElement element) {
+        return switch (element) {
+            case FieldInstruction access ->
+                (access.opcode() == Opcode.GETFIELD || access.opcode() == Opcode.PUTFIELD)
+                        && access.owner().equals(model.thisClass())
+                        && !isFixed(access);
+            case InvokeInstruction call ->
+                call.owner().equals(model.thisClass()) && follow(call.name().stringValue());
+            case InvokeDynamicInstruction lambda ->
+                lambda.bootstrapArgs().stream()
+                        .anyMatch(argument -> argument instanceof DirectMethodHandleDesc body
+                                && body.owner().equals(model.thisClass().asSymbol())
+                                && follow(body.methodName()));
+            default -> false;
+        };
+    }
+
+    private boolean follow(String methodName) {
+        return followed.add(methodName)
+                && model.methods().stream()
+                        .filter(method -> method.methodName().equalsString(methodName))
+                        .flatMap(method -> method.code().stream())
+                        .anyMatch(code -> code.elementStream().anyMatch(this::usesState));
+    }
+
+    private boolean isFixed(FieldInstruction access) {
+        return access.opcode() == Opcode.GETFIELD
+                && fixed.contains(access.name().stringValue());
+    }
+}
