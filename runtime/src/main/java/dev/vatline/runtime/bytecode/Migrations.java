@@ -58,7 +58,7 @@ final class Migrations {
     private static boolean mayRead(List<CodeElement> instructions, String field) {
         boolean holdsThis = false;
         for (CodeElement instruction : instructions) {
-            if (instruction instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD
+            if ((instruction instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD)
                     ? access.name().equalsString(field)
                     : holdsThis) {
                 return true;
