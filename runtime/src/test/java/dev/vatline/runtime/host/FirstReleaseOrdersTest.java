@@ -38,6 +38,10 @@ class FirstReleaseOrdersTest {
 
     @Test
     void itIsSortedAfterARemoval() {
+        removeAComponentAndReadSorted();
+    }
+
+    private void removeAComponentAndReadSorted() {
         finish(release(SORTED + "record R(long a) {} R r;", FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         install();
         assertThat(bench.ask(sleeper, "show")).isEqualTo("[MON, SUN]");
@@ -53,7 +57,7 @@ class FirstReleaseOrdersTest {
 
     @Test
     void butAnOrderIsKeptOnceSomeVersionHasHadAnUnsortedType() {
-        itIsSortedAfterARemoval();
+        removeAComponentAndReadSorted();
         finish(release(
                 "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a) {} R r;", FrontDesk.Intent.UPGRADE));
         install();
