@@ -2,7 +2,6 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Hashes;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
@@ -40,8 +39,6 @@ final class Blobs {
 
     /** One with a single row, whose bytes are in memory. */
     private static final class WholeBlob implements Blob {
-        private static final int HASHED_BYTES = 256;
-
         private final byte[] bytes;
         private long number;
         private int cachedMentions;
@@ -71,9 +68,10 @@ final class Blobs {
             return other instanceof WholeBlob blob && bytes == blob.bytes;
         }
 
+        /** Not of its bytes, which any number of blobs may share. Nothing goes by the order of these hashes. */
         @Override
         public int hashCode() {
-            return bytes.length + Hashes.of(bytes, 0, Math.min(bytes.length, HASHED_BYTES));
+            return System.identityHashCode(bytes);
         }
     }
 

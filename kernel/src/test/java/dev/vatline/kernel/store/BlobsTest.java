@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,6 +102,20 @@ class BlobsTest {
 
         assertThat(keys(Space.BLOBS)).isEmpty();
         assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
+    }
+
+    /** If equal arrays shared a hash, this would take tens of billions of steps. */
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void manyEqualArraysAreSavedWithoutComparingEachPair() {
+        open(0);
+        for (int row = 1; row <= 300_000; row++) {
+            inboxes.add(1, row, List.of(large.clone()));
+        }
+
+        store.flush();
+
+        assertThat(keys(Space.BLOBS)).hasSize(300_000);
     }
 
     private List<Key> keys(Space space) {

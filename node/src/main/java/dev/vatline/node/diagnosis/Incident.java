@@ -45,6 +45,14 @@ public record Incident(
                 text + " is not an id, as `vatline parked` and `vatline failures` show them");
     }
 
+    /** A failure that kept no call is known only by its origin: a vat, and perhaps a method. */
+    boolean isOf(String name) {
+        String start = "vat " + name + ", ";
+        return vat.isEmpty()
+                ? origin.equals("vat " + name) || (origin.startsWith(start) && !origin.substring(start.length()).contains(", "))
+                : vat.equals(name);
+    }
+
     static Incident of(Fact fact) {
         return switch (fact) {
             case Fact.Parked(ParkedTurn it) ->

@@ -141,7 +141,7 @@ public record Incidents(
         boolean[] hasAnyMoved = {false};
         probe.sweep(probe.kernels(), Query.of(Range.all(space)), (kernel, fact) -> {
             Incident incident = Incident.of(fact);
-            if ((vat == null || vat.equals(incident.vat())) && (type == null || type.equals(incident.type()))) {
+            if ((vat == null || incident.isOf(vat)) && (type == null || type.equals(incident.type()))) {
                 Integer before = kernels.put(Incident.parse(incident.id()), kernel);
                 if (before == null) {
                     visitor.accept(incident);

@@ -10,6 +10,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
@@ -27,6 +28,9 @@ class RetriedFailuresTest {
         void write(String line);
 
         Promise<Void> open();
+
+        /** Its turn takes effect. */
+        Promise<Void> decline();
 
         Promise<List<String>> lines();
 
@@ -50,6 +54,11 @@ class RetriedFailuresTest {
         public Promise<Void> open() {
             isOpen = true;
             return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> decline() {
+            return Promise.failed(new Refusal("declined"));
         }
 
         @Override
@@ -106,6 +115,20 @@ class RetriedFailuresTest {
         assertThat(failures.list(10).oldest())
                 .isNotEmpty()
                 .allMatch(failure -> failure.type().equals("NoSuchVat") && !failure.canRetry());
+    }
+
+    @Test
+    void aVatsFailuresIncludeThoseThatItReturned() {
+        for (String name : List.of("book", "books", "book, second")) {
+            Book book = book(name, 0);
+            book.write("thrown");
+            client.release(book.decline());
+        }
+        world.settle();
+
+        assertThat(new Incidents(failures.probe(), Space.FAILURES, "book", null).list(10).oldest())
+                .extracting(Incident::message)
+                .containsExactlyInAnyOrder("closed", "declined");
     }
 
     private Book book(String name, int kernel) {
