@@ -111,20 +111,28 @@ public final class IdempotencyKeys {
             return REUSED;
         }
         List<Mention> mentions = new ArrayList<>(later.mentions());
-        earlier.mentions().forEach(mention -> mentions.add(new Mention(-mention.place(), mention.name())));
+        Map<Long, Long> standIns = first.incarnation == session.incarnation ? Map.of() : promisesByPlaces(later);
+        for (Mention mention : earlier.mentions()) {
+            // An earlier process's end can break a promise that it passed, so that nobody knows what it stood for.
+            boolean isLost = outcome(session.id, mention.name()) instanceof Outcome.Failure failure
+                    && failure.certainty() == Outcome.Certainty.UNKNOWN;
+            long name = isLost ? standIns.getOrDefault(mention.place(), mention.name()) : mention.name();
+            mentions.add(new Mention(-mention.place(), name));
+        }
         List<Group> groups = new ArrayList<>(later.groups());
         earlier.groups().forEach(group -> groups.add(new Group(-group.place(), group.item())));
         Fingerprint difference = reduce(
                 session.id,
                 new Fingerprint(later.sum() - earlier.sum(), isExact ? 0 : DEPENDS_ON_ORDER, mentions, groups));
         long[] awaited = difference.names();
+        long[] promises = promisesOf(new Fingerprint(0, 0, mentions, groups));
         if (awaited.length > 0) {
             long resolver = store.fresh(Names.Kind.RESOLVER);
             protocol.sending.makePromise(session.id, once.result(), resolver);
             protocol.unseen.markResult(protocol.clists.use(session.id, once.result()));
             Encoder out = new Encoder();
             difference.write(out);
-            Value comparison = new Value(out.finish(), with(promisesOf(once.fingerprint()), resolver, first.result));
+            Value comparison = new Value(out.finish(), with(promises, resolver, first.result));
             continuations.add(
                     session.id,
                     new Act.Await(
@@ -137,7 +145,7 @@ public final class IdempotencyKeys {
                     null);
             return null;
         }
-        Outcome.Failure refusal = verdict(session.id, difference, promisesOf(once.fingerprint()));
+        Outcome.Failure refusal = verdict(session.id, difference, promises);
         if (refusal == null) {
             protocol.sending.makeAlias(session.id, once.result(), first.result);
             protocol.sending.settleIfGrown(session.id, once.result(), first.result);
@@ -160,7 +168,18 @@ public final class IdempotencyKeys {
         }
     }
 
-    /** If a promise of the later request has failed, nobody can say that the first request was another. */
+    /** Each by the sum of its places, which is how a saved fingerprint mentions it. */
+    private static Map<Long, Long> promisesByPlaces(Fingerprint fingerprint) {
+        Map<Long, Long> places = new TreeMap<>();
+        fingerprint.mentions().stream()
+                .filter(mention -> Names.isPromise(mention.name()))
+                .forEach(mention -> places.merge(mention.name(), mention.place(), Long::sum));
+        Map<Long, Long> promises = new TreeMap<>();
+        places.forEach((promise, sum) -> promises.put(sum, promise));
+        return promises;
+    }
+
+    /** If a promise of either request has failed, nobody can say that the first request was another. */
     private Outcome.@Nullable Failure verdict(long session, Fingerprint difference, long[] promises) {
         if (difference.sum() == 0) {
             return null;

@@ -49,7 +49,9 @@ public record Incident(
     boolean isOf(String name) {
         String start = "vat " + name + ", ";
         return vat.isEmpty()
-                ? origin.equals("vat " + name) || (origin.startsWith(start) && !origin.substring(start.length()).contains(", "))
+                ? origin.equals("vat " + name)
+                        || (origin.startsWith(start)
+                                && !origin.substring(start.length()).contains(", "))
                 : vat.equals(name);
     }
 

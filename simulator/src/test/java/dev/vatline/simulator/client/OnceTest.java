@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -37,6 +39,26 @@ class OnceTest extends ClientTestBase {
 
     interface Netting extends Remote {
         Promise<Integer> net(Set<Set<Leg>> rounds, Map<Desk, Desk> agents);
+    }
+
+    interface Paying extends Remote {
+        Promise<Long> ask(Desk.Listener listener);
+
+        Promise<Integer> pay(long cents, Promise<Long> code);
+    }
+
+    static final class Payer extends Durable<Void> implements Paying {
+        private int paid;
+
+        @Override
+        public Promise<Long> ask(Desk.Listener listener) {
+            return listener.hear(1);
+        }
+
+        @Override
+        public Promise<Integer> pay(long cents, Promise<Long> code) {
+            return Promise.of(++paid);
+        }
     }
 
     static final class Netter extends Durable<Void> implements Netting {
@@ -226,6 +248,45 @@ class OnceTest extends ClientTestBase {
             assertThat(client.await(client.once("key", () -> netter.net(Set.of(new LinkedHashSet<>(order)), Map.of()))))
                     .isOne();
         }
+    }
+
+    @Test
+    void aRetryIsAnsweredThoughTheCrashBrokeAPromiseThatTheFirstAttemptPassed() {
+        operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
+        Client first = client;
+        var _ = pay(100, _ -> first.promise(new CompletableFuture<>()));
+        world.run(Duration.ofSeconds(1));
+
+        client = process.restart();
+
+        assertThat(client.await(pay(100, Promise::of))).isOne();
+        assertFails(() -> client.await(pay(999, Promise::of)), NOT_RUN, "KeyReused");
+    }
+
+    @Test
+    void ifItBreaksOnlyDuringTheRetryThatIsNotSaidNotToHaveRun() {
+        operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
+        Deferred<Long> code = operator.newPromise();
+        Desk desk = desk(operator, "slow", WEST);
+        operator.await(desk.listen(operator.export(Desk.Listener.class, _ -> code.promise())));
+        Promise<Long> announced = client.lookup("slow", Desk.class).announce(1);
+        var _ = client.once("key", () -> client.lookup("payer", Paying.class).pay(100, announced));
+        world.run(Duration.ofSeconds(1));
+        client = process.restart();
+        Promise<Long> echoed = client.lookup("slow", Desk.class).echo(Promise.of(1L));
+        Promise<Integer> retry =
+                client.once("key", () -> client.lookup("payer", Paying.class).pay(100, echoed));
+        world.run(Duration.ofSeconds(1));
+
+        code.resolver().reject(new IllegalStateException("no code"));
+
+        assertFails(() -> client.await(retry), Failure.Certainty.UNKNOWN, "IllegalStateException");
+    }
+
+    private Promise<Integer> pay(long cents, Desk.Listener listener) {
+        Paying payer = client.await(client.lookup("payer", Paying.class));
+        Promise<Long> code = payer.ask(client.export(Desk.Listener.class, listener));
+        return client.once("payment", () -> payer.pay(cents, code));
     }
 
     /** Each pair of letters names two desks. */

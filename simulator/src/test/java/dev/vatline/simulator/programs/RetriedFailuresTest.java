@@ -126,7 +126,9 @@ class RetriedFailuresTest {
         }
         world.settle();
 
-        assertThat(new Incidents(failures.probe(), Space.FAILURES, "book", null).list(10).oldest())
+        assertThat(new Incidents(failures.probe(), Space.FAILURES, "book", null)
+                        .list(10)
+                        .oldest())
                 .extracting(Incident::message)
                 .containsExactlyInAnyOrder("closed", "declined");
     }
