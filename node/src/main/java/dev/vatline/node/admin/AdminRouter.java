@@ -265,11 +265,13 @@ public final class AdminRouter {
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */
-    private static AdminReply best(List<AdminReply> answers, int group) {
+    private AdminReply best(List<AdminReply> answers, int group) {
+        boolean needsBoth = group == Charter.KEEPERS && self.charter().mainRegion() != null;
+        String hint = needsBoth ? ". With two regions, a change needs nodes of both: see `vatline status`" : "";
         return answers.stream()
                 .filter(answer -> !answer.equals(NOT_HERE) && !answer.equals(NOT_A_MEMBER))
                 .min(Comparator.comparing((AdminReply answer) -> answer instanceof AdminReply.Unavailable)
                         .thenComparing(answer -> answer instanceof AdminReply.Refused))
-                .orElse(new AdminReply.Unavailable(Charter.show(group) + " has no leader that is ready"));
+                .orElse(new AdminReply.Unavailable(Charter.show(group) + " has no leader that is ready" + hint));
     }
 }

@@ -124,6 +124,10 @@ class MapInTwoRegionsTest {
                 .isInstanceOfSatisfying(
                         AdminReply.Unavailable.class,
                         reply -> assertThat(reply.reason()).contains("no node outside east answers"));
+        assertThat(new Operator(world, "west").ask(new AdminRequest.Amend(ISSUE)))
+                .isInstanceOfSatisfying(
+                        AdminReply.Unavailable.class,
+                        reply -> assertThat(reply.reason()).contains("a change needs nodes of both"));
         if (afterSeconds > 0) {
             assertThat(tokensBy(operator)).doesNotContain(TOKEN);
         }
