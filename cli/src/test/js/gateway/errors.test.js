@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { RpcTarget } from "capnweb";
-import { failure, session } from "./cluster.js";
+import { failure, Recorder, session } from "./cluster.js";
 
 /**
  * What a caller catches after an object of its own has thrown at a vat, which has passed the failure on.
@@ -57,6 +57,16 @@ test("details that a program makes up cannot name a reference, or end the sessio
 
   assert.deepEqual(Object.keys(error).sort(), ["certainty", "d", "origin", "type"]);
   assert.equal((await failure(play.failWith("{not JSON"))).type, "MadeUp");
+});
+
+test("a call that a failed argument keeps from a JavaScript object says so", async (t) => {
+  const vats = session(t);
+  const play = vats.lookup("play-1").fresh();
+
+  const error = await failure(play.tell(new Recorder(), vats.promise(play.refuse("no funds"))));
+
+  assert.equal(error.message, "no funds");
+  assert.match(error.origin, /a JavaScript object was not called/);
 });
 
 test("a failed promise fails the value that holds it, but each other part can be read", async (t) => {

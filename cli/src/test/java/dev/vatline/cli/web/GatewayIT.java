@@ -50,6 +50,12 @@ class GatewayIT {
     }
 
     @Test
+    @ExpectedToFail("Cap'n Web cannot give a method a promise that has failed")
+    void aCallWithAFailedArgumentReachesJavaScript() throws Exception {
+        Scripts.run(cluster, "gateway/failed-argument.test.js");
+    }
+
+    @Test
     void fromTypeScript() throws Exception {
         Scripts.run(
                 cluster,

@@ -119,6 +119,12 @@ final class Guests {
         return slot;
     }
 
+    /** Otherwise it would read as the promise's own failure, and nobody would learn that a call was not delivered. */
+    private static Failure inAnArgument(Failure failure) {
+        String origin = failure.origin() + " (in an argument, so a JavaScript object was not called)";
+        return new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details());
+    }
+
     private record Call(Value message, Consumer<Outcome> answer) {}
 
     /**
@@ -173,7 +179,7 @@ final class Guests {
                         outlet,
                         Values.decode(call.message, Scalar.ANY, relay.scope()),
                         message -> deliver(call, message),
-                        failure -> refuse(call, failure));
+                        failure -> refuse(call, inAnArgument(failure)));
             } catch (ValueException malformed) {
                 refuse(call, Problems.notSent(malformed));
             }
