@@ -1,5 +1,6 @@
 package dev.vatline.log;
 
+import dev.vatline.log.file.LogFiles;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -33,6 +34,20 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
                 .filter(name -> name.matches(REPLICA_PREFIX + "[0-9]{1,9}"))
                 .map(name -> Integer.valueOf(name.substring(REPLICA_PREFIX.length())))
                 .toList();
+    }
+
+    /** Whether a replica here took part in its group under a release with an earlier format. Blocks. */
+    public boolean hasRunInOldFormat() {
+        for (int group : groups()) {
+            try {
+                if (LogFiles.hasTermInOldFormat(folder(group), group)) {
+                    return true;
+                }
+            } catch (UncheckedIOException | MalformedException e) {
+                LOGGER.debug("Cannot tell the format of replica {}, whose opening will say why", group, e);
+            }
+        }
+        return false;
     }
 
     /** Replaces a small file, durably and in one step. Blocks. */

@@ -102,7 +102,7 @@ public final class Node implements Acceptor {
                 seeds.split(),
                 opener.culprits(),
                 this::takeFromControl);
-        pasts = new KernelPasts(firstLoop, files);
+        pasts = new KernelPasts(firstLoop, files, self.map().kernels().size());
         // Several keepers wait at the gate instead, where an empty one can refill from the others.
         if (pasts.isUnwitnessed()
                 && self.charter().keepers().replicas().equals(List.of(self.id()))

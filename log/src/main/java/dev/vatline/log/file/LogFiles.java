@@ -66,6 +66,23 @@ public final class LogFiles {
         return folder.list().contains(Receipt.FILE);
     }
 
+    /** Whether a segment in an earlier release's format shows that the group had a term. Changes nothing. */
+    public static boolean hasTermInOldFormat(Disk folder, int group) {
+        List<Pledge> pledges = new ArrayList<>();
+        for (Name name : names(folder)) {
+            try (Segment segment = Segment.open(folder, name, group)) {
+                if (segment != null && segment.isOldFormat()) {
+                    pledges.add(segment.header().pledge());
+                    segment.replay(write -> pledges.add(write.pledge()));
+                }
+            }
+            if (pledges.stream().anyMatch(pledge -> pledge.term() > 0)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * The newest segment's file name and where its frames end, or nothing if it has no readable header. Every opening reads
      * those bytes. What comes after them, and any older segment, may be left over.

@@ -42,14 +42,23 @@ public final class KernelPasts {
     private volatile BitSet begun;
     private volatile boolean isHeard;
 
-    /** Blocks. */
-    public KernelPasts(Loop loop, SparedFiles files) {
+    /**
+     * Blocks.
+     *
+     * @param kernels how many this node's map has. Earlier releases kept no record, so in a folder of theirs all count as begun.
+     */
+    public KernelPasts(Loop loop, SparedFiles files, int kernels) {
         file = new SavedFile(loop, files, FILE);
         byte[] own = file.load();
         byte[] saved = own == null ? files.spare(FILE) : own;
         isFolderLost = own == null && saved != null;
-        isUnwitnessed = saved == null && files.mayHaveMissedSpares();
-        begun = saved == null ? new BitSet() : BitSet.valueOf(saved);
+        BitSet known = saved == null ? new BitSet() : BitSet.valueOf(saved);
+        if (saved == null && files.storage().hasRunInOldFormat()) {
+            known.set(0, kernels);
+            file.save(known.toByteArray());
+        }
+        isUnwitnessed = saved == null && known.isEmpty() && files.mayHaveMissedSpares();
+        begun = known;
     }
 
     /** Whether these spares show that a cluster has begun. Blocks. */
