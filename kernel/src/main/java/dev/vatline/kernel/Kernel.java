@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import java.util.function.IntPredicate;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
@@ -50,8 +51,10 @@ public interface Kernel {
     /**
      * Gives this leader's term, before the first seal. The rows may lack commits that peers have seen, so each peer checks that it
      * has had no frame from those, before it takes a new one from this leader or a later one.
+     *
+     * @param isOverriddenSince is asked about the last term in which the rows changed. If so, ids skip past those of lost commits.
      */
-    void lead(int term);
+    void lead(int term, IntPredicate isOverriddenSince);
 
     /** Starts a client's connection. Its number must be higher than that of every earlier one. */
     void clientConnected(long connection, Principal principal);

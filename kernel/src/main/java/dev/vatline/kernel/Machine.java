@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import java.util.function.IntPredicate;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
@@ -124,7 +125,10 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void lead(int term) {
+    public void lead(int term, IntPredicate isOverriddenSince) {
+        if (isOverriddenSince.test(protocol.links.lastTerm())) {
+            Restored.skipOverridden(store);
+        }
         protocol.links.lead(term);
     }
 

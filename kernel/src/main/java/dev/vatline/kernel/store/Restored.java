@@ -31,7 +31,7 @@ public final class Restored {
      * number. It has no backup to count from, so it skips by the date, which gives each skip again only after 200 days.
      */
     public static Rows.Row rowForNewKernel(long nowMillis) {
-        return row(nowMillis - Math.floorMod(nowMillis, QUARTER_MILLIS));
+        return row(startOfQuarter(nowMillis));
     }
 
     /**
@@ -42,18 +42,31 @@ public final class Restored {
         byte[] row = store.rows().get(KEY);
         if (row != null) {
             store.rowsToChange().delete(KEY);
-            long left = Names.SERIALS - store.nextSerial();
-            long ageMillis = store.timeMillis() - Decoder.whole(row, Decoder::number);
-            long lateMillis = ageMillis - left / 4 / SKIPPED_PER_MILLI;
-            store.takeSerials(left / SKIPPED_SHARE
-                    + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4)
-                    + Math.clamp(lateMillis * SKIPPED_PER_LATE_MILLI, 0, left / 4));
+            skip(store, Decoder.whole(row, Decoder::number));
         }
         return row != null;
+    }
+
+    /** Skips in the same way past the serial numbers of any commits that an override has given up. */
+    public static void skipOverridden(Store store) {
+        skip(store, store.foundMillis() == 0 ? startOfQuarter(store.timeMillis()) : store.foundMillis());
     }
 
     /** Whether no kernel has ever been sealed into these rows. */
     public static boolean isBlank(Rows rows) {
         return rows.get(new byte[] {Space.HEADER.code()}) == null;
+    }
+
+    private static long startOfQuarter(long nowMillis) {
+        return nowMillis - Math.floorMod(nowMillis, QUARTER_MILLIS);
+    }
+
+    private static void skip(Store store, long sinceMillis) {
+            long left = Names.SERIALS - store.nextSerial();
+            long ageMillis = store.timeMillis() - sinceMillis;
+            long lateMillis = ageMillis - left / 4 / SKIPPED_PER_MILLI;
+            store.takeSerials(left / SKIPPED_SHARE
+                    + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4)
+                    + Math.clamp(lateMillis * SKIPPED_PER_LATE_MILLI, 0, left / 4));
     }
 }

@@ -47,6 +47,7 @@ public final class Store {
     private long nextSerial = Names.FIRST_SERIAL;
     private long timeMillis;
     private long openedMillis = Long.MAX_VALUE;
+    private long foundMillis;
     private long changes;
     private long handledBytes;
     private long loadedBytes;
@@ -164,6 +165,11 @@ public final class Store {
         return openedMillis;
     }
 
+    /** The time of the rows that this leader found, or zero if they were blank. */
+    long foundMillis() {
+        return foundMillis;
+    }
+
     public void advanceTime(long toMillis) {
         timeMillis = Math.max(timeMillis, toMillis);
         openedMillis = Math.min(openedMillis, timeMillis);
@@ -259,6 +265,7 @@ public final class Store {
         }
         nextSerial = in.number();
         timeMillis = in.number();
+        foundMillis = timeMillis;
         blobs.last = in.number();
         // A header has no sizes for the spaces that were added since it was written.
         Arrays.setAll(sizes, _ -> in.remaining() > 0 ? in.number() : 0);

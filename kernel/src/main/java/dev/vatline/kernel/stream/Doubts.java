@@ -36,6 +36,11 @@ final class Doubts {
         return count;
     }
 
+    /** The last term in which the rows changed, or zero if that is not known. */
+    int lastTerm() {
+        return lastTerm;
+    }
+
     void add() {
         count++;
         isChanged = true;

@@ -352,6 +352,11 @@ public final class Links {
         doubts.add();
     }
 
+    /** The last term in which the rows had changed, until {@link #lead}. Zero if that is not known. */
+    public int lastTerm() {
+        return doubts.lastTerm();
+    }
+
     /** Notes this leader's term, and {@linkplain #doubt doubts} if the rows last changed in another. */
     public void lead(int term) {
         doubts.lead(term);

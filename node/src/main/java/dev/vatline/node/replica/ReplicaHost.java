@@ -404,7 +404,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void open(Leadership finality) {
         driver = leaders.startKernel(group, finality, loop, this, recorders.get());
-        driver.tell(kernel -> kernel.lead(term));
+        driver.tell(kernel -> kernel.lead(term, last -> Replica.isOverrideBetween(last, term)));
         tellOfGone();
         started();
         placeWaitingClients();
