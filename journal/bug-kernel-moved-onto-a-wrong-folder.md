@@ -12,6 +12,6 @@ The spares could not decide this, since they miss an old folder, and a node that
 
 **Cost.** With one replica, a restarted node is given nothing for a check-in or two. A drain whose only possible target has a kernel that is down waits until that kernel is back, overridden or abandoned.
 
-**Left.** Nothing shows a wrong folder on a node that holds no kernel, and a move that was under way when its target restarted goes on. Three replicas are not covered, since they survive one folder's being swapped.
+**Left.** Three replicas, and moves that are under way, [came later](bug-moves-ended-on-wrong-folders.md).
 
 **Test.** `ForgottenPastTest.noLoneReplicaMovesToANodeWhoseFolderIsWrong`.

@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import java.util.function.IntPredicate;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
@@ -11,6 +10,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * What a driver sees of a kernel: a state machine with no I/O, thread, clock or randomness.

@@ -1,9 +1,9 @@
 package dev.vatline.log;
 
-import dev.vatline.log.file.LogFiles;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
+import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;

@@ -62,11 +62,11 @@ public final class Restored {
     }
 
     private static void skip(Store store, long sinceMillis) {
-            long left = Names.SERIALS - store.nextSerial();
-            long ageMillis = store.timeMillis() - sinceMillis;
-            long lateMillis = ageMillis - left / 4 / SKIPPED_PER_MILLI;
-            store.takeSerials(left / SKIPPED_SHARE
-                    + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4)
-                    + Math.clamp(lateMillis * SKIPPED_PER_LATE_MILLI, 0, left / 4));
+        long left = Names.SERIALS - store.nextSerial();
+        long ageMillis = store.timeMillis() - sinceMillis;
+        long lateMillis = ageMillis - left / 4 / SKIPPED_PER_MILLI;
+        store.takeSerials(left / SKIPPED_SHARE
+                + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4)
+                + Math.clamp(lateMillis * SKIPPED_PER_LATE_MILLI, 0, left / 4));
     }
 }

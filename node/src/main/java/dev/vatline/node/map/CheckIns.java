@@ -6,10 +6,8 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Which nodes the leading keeper hears from. A node's absence counts only while most of its region is present: when a
@@ -26,12 +24,13 @@ final class CheckIns {
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
-    private final Set<Integer> inDoubt = new HashSet<>();
+    private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private long regionReturnedMillis;
     private long nowMillis;
 
-    CheckIns(long nowMillis, long checkInMillis, long deadAfterMillis) {
+    CheckIns(long nowMillis, long checkInMillis, long deadAfterMillis, FolderDoubts folders) {
+        this.folders = folders;
         this.nowMillis = nowMillis;
         this.startedMillis = nowMillis;
         this.silentAfterMillis = MISSED_CHECK_INS * checkInMillis;
@@ -55,25 +54,9 @@ final class CheckIns {
         }
     }
 
-    /** Compares what a node says that it leads with the kernels that have begun and that it alone holds. */
-    void compare(int node, List<Progress> reports, List<Integer> loneKernels) {
-        Set<Integer> sound = reports.stream()
-                .filter(report -> report.kind() == Progress.Kind.COMMITTED)
-                .map(Progress::kernel)
-                .collect(Collectors.toSet());
-        if (sound.containsAll(loneKernels)) {
-            inDoubt.remove(node);
-        } else {
-            inDoubt.add(node);
-        }
-    }
-
-    /**
-     * Whether a kernel that only this node holds is not serving. Its folder may be empty or old, and the real one would hide
-     * whatever was moved there before it is put back.
-     */
+    /** See {@link FolderDoubts}. */
     boolean mayHaveWrongFolder(int node) {
-        return inDoubt.contains(node);
+        return folders.isInDoubt(node, this::hasLostHistory);
     }
 
     /** Whether a kernel's leader has just said that it refuses to serve for that reason. */

@@ -38,6 +38,7 @@ public final class KernelPasts {
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
+    private final BitSet filled = new BitSet();
     private List<Progress> echoes = List.of();
     private volatile BitSet begun;
     private volatile boolean isHeard;
@@ -102,6 +103,15 @@ public final class KernelPasts {
 
     public void withdraw(int kernel) {
         reports.remove(kernel);
+    }
+
+    /** Sets whether each check-in says that a kernel's replica here is not empty. */
+    public synchronized void setFilled(int kernel, boolean isFilled) {
+        filled.set(kernel, isFilled);
+    }
+
+    synchronized byte[] filled() {
+        return filled.toByteArray();
     }
 
     List<Progress> reports() {

@@ -22,6 +22,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,7 @@ public final class MapLeader {
     private final Self self;
     private final Outlet outlet;
     private final CheckIns roll;
+    private final FolderDoubts folders;
     private final List<Seat> settled = new ArrayList<>();
     private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
@@ -76,14 +78,15 @@ public final class MapLeader {
         this.loop = loop;
         this.self = self;
         this.outlet = outlet;
-        roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis);
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
-        secondRegion = new SecondRegion(leadership, roll, outlet);
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
+        folders = new FolderDoubts(committed.map(), records::hasBegun);
+        roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
+        secondRegion = new SecondRegion(leadership, roll, outlet);
         timer = loop.schedule(PLAN_NANOS, this::plan);
         // The last leader may have died between committing a charter and telling anyone.
         loop.execute(() -> outlet.publish(committed));
@@ -97,11 +100,16 @@ public final class MapLeader {
         secondRegion.heard(latest, node, version, loop.steadyMillis());
     }
 
+    /** Takes the kernels that its own node knows to have begun, which it must have before it answers any other. */
+    void remind(byte[] begun) {
+        records.add(List.of(), begun);
+    }
+
     void reported(int node, PeerMessage.CheckIn checkIn) {
         measurements.add(node, checkIn.load());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
-        roll.compare(node, checkIn.led(), kernelsOnlyOn(node));
+        folders.compare(node, latest.map(), checkIn.led(), BitSet.valueOf(checkIn.filled()));
     }
 
     /** Runs {@code then} once all that has been reported has committed, and nobody can know of a kernel that this leader does not. */
@@ -224,7 +232,8 @@ public final class MapLeader {
         }
         CharterDraft draft = new CharterDraft(latest);
         for (Seat seat : settled) {
-            if (seat.equals(latest.seat(seat.kernel()))) {
+            if (seat.equals(latest.seat(seat.kernel()))
+                    && new Retreats(draft, roll).of(seat).isEmpty()) {
                 draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
             }
         }
@@ -266,14 +275,6 @@ public final class MapLeader {
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
     private boolean isAlone() {
         return latest.keepers().replicas().size() == 1;
-    }
-
-    private List<Integer> kernelsOnlyOn(int node) {
-        return latest.map().kernels().stream()
-                .filter(seat -> seat.replicas().size() == 1 && seat.holders().equals(List.of(node)))
-                .map(Seat::kernel)
-                .filter(records::hasBegun)
-                .toList();
     }
 
     private ListedMove describe(Decision decision) {

@@ -160,6 +160,7 @@ public final class MapSync implements MapLeader.Outlet {
             case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
             case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
+                    keeper.remind(pasts.begun());
                     keeper.reported(sender.node(), checkIn);
                 }
                 count(sender, keeper);
@@ -220,7 +221,9 @@ public final class MapSync implements MapLeader.Outlet {
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
             routes.send(
-                    Charter.KEEPERS, new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), needsProof, load), true);
+                    Charter.KEEPERS,
+                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load),
+                    true);
         }
     }
 

@@ -54,9 +54,7 @@ final class Planner {
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
         for (Member node : draft.nodes) {
-            if (node.standing() == Standing.ACTIVE
-                    && roll.isPresent(node.id())
-                    && !roll.mayHaveWrongFolder(node.id())) {
+            if (isUsable(node.id())) {
                 usableByRegion
                         .computeIfAbsent(node.region(), _ -> new ArrayList<>())
                         .add(node.id());
@@ -69,6 +67,7 @@ final class Planner {
     /** Returns what it moved. */
     static List<Decision> step(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         Planner planner = new Planner(draft, roll, measurements, rests);
+        planner.callOff();
         planner.evacuate();
         planner.cross();
         planner.lodgings.reunite();
@@ -108,6 +107,16 @@ final class Planner {
     /** Whether a kernel can serve, as far as the keepers know. */
     static boolean isUp(Seat seat, CheckIns roll) {
         return canChange(seat, roll) && !roll.hasLostHistory(seat.kernel()) && !roll.isStuck(seat);
+    }
+
+    private void callOff() {
+        for (Seat seat : draft.liveSeats()) {
+            new Retreats(draft, roll).of(seat).ifPresent(back -> {
+                count(seat, -1);
+                draft.put(back);
+                count(back, 1);
+            });
+        }
     }
 
     private void evacuate() {
@@ -252,10 +261,13 @@ final class Planner {
     }
 
     private boolean isSteady(Seat seat) {
-        return seat.leaving().isEmpty()
-                && seat.replicas().stream()
-                        .allMatch(node ->
-                                roll.isPresent(node) && draft.nodes.get(node).standing() == Standing.ACTIVE);
+        return seat.leaving().isEmpty() && seat.replicas().stream().allMatch(this::isUsable);
+    }
+
+    private boolean isUsable(int node) {
+        return draft.nodes.get(node).standing() == Standing.ACTIVE
+                && roll.isPresent(node)
+                && !roll.mayHaveWrongFolder(node);
     }
 
     private Optional<Integer> emptiest(String region, List<Integer> except) {

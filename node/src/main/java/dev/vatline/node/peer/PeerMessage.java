@@ -194,9 +194,11 @@ public sealed interface PeerMessage {
      * Tells the leading keeper that the sender is alive, how busy, and how far the kernels that it leads have come.
      *
      * @param begun a bit for each kernel that the sender knows to have begun
+     * @param filled a bit for each kernel whose replica there is not empty
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
      */
-    record CheckIn(List<Progress> led, byte[] begun, boolean needsProof, LoadReport load) implements OfMap {}
+    record CheckIn(List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load)
+            implements OfMap {}
 
     /**
      * The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known.
@@ -312,8 +314,11 @@ public sealed interface PeerMessage {
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
             case CheckIn it ->
-                it.load.write(
-                        out.tag(7).list(it.led, Progress::write).bytes(it.begun).flag(it.needsProof));
+                it.load.write(out.tag(7)
+                        .list(it.led, Progress::write)
+                        .bytes(it.begun)
+                        .bytes(it.filled)
+                        .flag(it.needsProof));
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
             case Settled(Seat seat, long charterVersion) -> {
@@ -391,7 +396,7 @@ public sealed interface PeerMessage {
             case 58 -> new Accusation(Culprit.read(in));
             case 57 -> new Dismissal(in.number());
             case 6 -> new Lossy();
-            case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.flag(), LoadReport.read(in));
+            case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.bytes(), in.flag(), LoadReport.read(in));
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
             case 10 -> new Settled(Seat.read(in), in.number());

@@ -272,6 +272,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     public void tick() {
         capture.tick();
+        reportFilled();
         forbidSecondFounding();
         replica.setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
         history.tick();
@@ -305,6 +306,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 status.commits(),
                 status.syncs(),
                 driver == null ? null : driver.kernel().census());
+    }
+
+    private void reportFilled() {
+        if (group != Charter.KEEPERS) {
+            leaders.pasts().setFilled(group, replica.term() > 0);
+        }
     }
 
     /** A cluster's first kernels wait for all its founders. One that is added may have been given a node that has just died. */
@@ -461,6 +468,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void leaderChanged(int leader, int newTerm) {
+        reportFilled();
         if (leader != self && leader != Replica.NOBODY) {
             leaders.lostHistories().forget(group);
         }

@@ -71,7 +71,7 @@ final class ModelCluster {
     int vatsMoved;
 
     private final Random random;
-    private final CheckIns roll = new CheckIns(0, 1000, DEAD_AFTER_SECONDS * 1000L);
+    private final CheckIns roll;
     private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
     private final Map<Integer, LoadHistory> histories = new HashMap<>();
@@ -88,6 +88,7 @@ final class ModelCluster {
             }
         }
         charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);
+        roll = new CheckIns(0, 1000, DEAD_AFTER_SECONDS * 1000L, new FolderDoubts(charter.map(), _ -> false));
         run(1);
     }
 

@@ -161,15 +161,21 @@ class MovesTest {
         assertThat(local.await(late.count(2))).isEqualTo(2);
     }
 
-    /** The founder is given a second kernel, and then parts with its own to even the load. */
+    /**
+     * The founder is given a second kernel, and then parts with its own to even the load. The second is then retired, since no move
+     * goes on to a disk that is seen to lack one.
+     */
     private SimulatedNode moveToGuest() {
         count();
         operator.awaitHealthy();
+        int second = world.node("west-1").drivers().getFirst().id();
         operator.amend(new Amendment.Drain("west-1"));
         operator.awaitMap(map -> map.named("west-1") == null);
         SimulatedNode guest = world.startNode("guest", "west");
         operator.amend(new Amendment.Add("guest", "west", Host.addressOf("guest")));
         world.runUntil(() -> !holds(founder));
+        operator.amend(new Amendment.Retire(List.of(second), "east"));
+        operator.awaitMap(map -> map.isRetired(second));
         count();
         return guest;
     }

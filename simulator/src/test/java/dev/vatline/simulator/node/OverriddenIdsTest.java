@@ -28,7 +28,8 @@ class OverriddenIdsTest {
     static final class Press extends Durable<Void> implements Mint {
         @Override
         public Promise<List<Long>> ids() {
-            return Promise.of(LongStream.range(0, 1000).map(_ -> uniqueId()).boxed().toList());
+            return Promise.of(
+                    LongStream.range(0, 1000).map(_ -> uniqueId()).boxed().toList());
         }
     }
 
@@ -82,7 +83,8 @@ class OverriddenIdsTest {
 
     private void create() {
         try (Client client = client()) {
-            client.await(client.create(NAME, Mint.class, Blueprint.of(Press.class).onKernel(KERNEL)));
+            client.await(
+                    client.create(NAME, Mint.class, Blueprint.of(Press.class).onKernel(KERNEL)));
         }
         world.run(A_WHILE);
     }

@@ -74,7 +74,10 @@ class PeerGuardTest {
                 "versions differ");
         assertRefused("stranger", hello("east-0"), "not in the cluster's map");
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
-        assertRefused("west-0", new PeerMessage.CheckIn(List.of(), new byte[0], false, LoadReport.NONE), "not a hello");
+        assertRefused(
+                "west-0",
+                new PeerMessage.CheckIn(List.of(), new byte[0], new byte[0], false, LoadReport.NONE),
+                "not a hello");
     }
 
     @Test

@@ -1,9 +1,9 @@
 package dev.vatline.simulator.saved;
 
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.AdminReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.drive.KernelDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +39,8 @@ class UpgradeOnEmptyFoldersTest {
                 assertThat(status.nodes().stream().flatMap(node -> node.replicas().stream()))
                         .filteredOn(replica -> replica.group() == 1)
                         .hasSize(3)
-                        .allMatch(replica -> replica.term() == 0 && replica.problem().contains("had begun"));
+                        .allMatch(replica ->
+                                replica.term() == 0 && replica.problem().contains("had begun"));
             }
         }
     }

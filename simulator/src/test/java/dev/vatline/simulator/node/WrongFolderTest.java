@@ -1,0 +1,227 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk.Image;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node runs on an empty folder, and later gets its real one back, which hides whatever has moved there meanwhile. */
+class WrongFolderTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(20);
+    private static final String NAME = "escrow";
+
+    private World world;
+    private int kernel;
+    private int clients;
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void aMoveIsCalledOffIfItsTargetRestartsOnOne(long seed) {
+        start(World.plan().seed(seed).nodesPerRegion(2).replicas(1), 2);
+        SimulatedNode source = world.leaderOf(kernel);
+        SimulatedNode target = world.leaderOf(kernel + 1);
+        Cut cut = world.network()
+                .partition(
+                        List.of(source.host()),
+                        world.hosts().stream()
+                                .filter(host -> host != source.host()
+                                        && host != world.node("east-0").host())
+                                .toList());
+        new Operator(world, "east").amend(new Amendment.Drain(source.name()));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        Image real = target.saveDisk();
+        target.loseDataFolder();
+        cut.mend();
+        target.restart();
+        world.run(A_WHILE);
+
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
+        putBack(target, real);
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(target.name());
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    /** It learns which kernels have begun only from the other nodes, after its own has checked in. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void aNewLeaderOfTheMapMovesNothingOntoItsOwn(long seed) {
+        start(World.plan().seed(seed).nodesPerRegion(2).replicas(1), 1);
+        SimulatedNode keeper = world.node("east-0");
+        Seat home = seat();
+        keeper.destroy();
+        keeper.restart();
+        world.run(A_WHILE);
+        new Operator(world, "east").amend(new Amendment.Drain("east-1"));
+        world.run(A_WHILE);
+        keeper.destroy();
+        keeper.restart();
+
+        assertThat(world.runUntil(() -> !seat().equals(home), A_WHILE))
+                .as("it sets out")
+                .isFalse();
+    }
+
+    @ParameterizedTest(name = "empty: {0}")
+    @ValueSource(booleans = {true, false})
+    void aKernelThatIsRetiredIntoARegionOfThemStaysWhereItIs(boolean isEmpty) {
+        start(World.plan(), 1);
+        List<SimulatedNode> west = world.nodesIn("west");
+        List<Image> old = west.stream().map(SimulatedNode::saveDisk).toList();
+        try (Client client = world.clientProcess("late", "west", options -> options.onKernel(5))
+                .client()) {
+            client.await(Traffic.create(client, "late", 5));
+        }
+        world.run(A_WHILE);
+        List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
+        if (isEmpty) {
+            west.forEach(SimulatedNode::loseDataFolder);
+        }
+        putBack(west, isEmpty ? List.of() : old);
+        kernel = 2;
+        Seat home = seat();
+
+        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
+        world.run(A_WHILE);
+        assertThat(seat()).isEqualTo(home);
+
+        putBack(west, real);
+        new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
+    }
+
+    @Test
+    void itGoesBackIfTheyRestartOnThemWhileItIsOnItsWay() {
+        start(World.plan(), 1);
+        kernel = 2;
+        Seat home = seat();
+        List<SimulatedNode> west = world.nodesIn("west");
+        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
+        west.forEach(SimulatedNode::loseDataFolder);
+        putBack(west, List.of());
+        assertThat(seat()).isEqualTo(home);
+
+        putBack(west, real);
+        new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
+    }
+
+    /** On five nodes, it shares only one with kernel 7, which is the only heir left. */
+    @Test
+    void soItDoesIfOnlyTwoOfItsReplicasMove() {
+        start(World.plan().nodesPerRegion(5), 1);
+        kernel = 5;
+        Seat home = seat();
+        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel, 6, 8, 9), ""));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        assertThat(seat().leaving()).hasSize(2);
+        List<SimulatedNode> targets = seat().replicas().stream()
+                .filter(node -> !home.replicas().contains(node))
+                .map(world.nodes()::get)
+                .toList();
+        List<Image> real = targets.stream().map(SimulatedNode::saveDisk).toList();
+        targets.forEach(SimulatedNode::loseDataFolder);
+        putBack(targets, List.of());
+        assertThat(seat().holders()).containsExactlyInAnyOrderElementsOf(home.replicas());
+
+        putBack(targets, real);
+        new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
+    }
+
+    /** Such a node looks just like one with a new disk, so it is used. */
+    @Test
+    void aKernelThatIsHiddenOnANodeThatHadNoneServesNothingUntilThatFolderIsBack() {
+        start(World.plan().nodesPerRegion(1).replicas(1), 1);
+        SimulatedNode target = world.startNode("west-1", "west");
+        Image empty = target.saveDisk();
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Add("west-1", "west", Host.addressOf("west-1")));
+        world.run(A_WHILE);
+        operator.amend(new Amendment.Drain("west-0"));
+        world.run(A_WHILE);
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(target.name());
+        assertThat(count(2)).isEqualTo(2);
+        Image hidden = target.saveDisk();
+
+        putBack(target, empty);
+        assertThat(serves()).isFalse();
+        assertThat(operator.health().problems()).anyMatch(problem -> problem.contains("has lost history"));
+        putBack(target, hidden);
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @Test
+    void twoReplicasThatAreHiddenAtOnceMakeTheirKernelWaitForEitherFolder() {
+        start(World.plan(), 3);
+        Operator operator = new Operator(world, "east");
+        List<SimulatedNode> targets = List.of(world.startNode("west-3", "west"), world.startNode("west-4", "west"));
+        List<Image> empty = targets.stream().map(SimulatedNode::saveDisk).toList();
+        targets.forEach(node -> operator.amend(new Amendment.Add(node.name(), "west", Host.addressOf(node.name()))));
+        world.run(A_WHILE);
+        operator.amend(new Amendment.Drain("west-0"));
+        operator.amend(new Amendment.Drain("west-1"));
+        operator.await(
+                reports -> reports.map().hasRemoved("west-0") && reports.map().hasRemoved("west-1"));
+        world.node("west-2").crash();
+        assertThat(count(2)).isEqualTo(2);
+        Image hidden = targets.getFirst().saveDisk();
+
+        putBack(targets, empty);
+        assertThat(serves()).isFalse();
+        putBack(targets.getFirst(), hidden);
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    private void start(Plan plan, int ofKernel) {
+        world = plan.start();
+        kernel = ofKernel;
+        try (Client client = client()) {
+            client.await(Traffic.create(client, NAME, kernel).count(1));
+        }
+        world.settle();
+        world.run(A_WHILE);
+    }
+
+    private Seat seat() {
+        return world.map().kernel(kernel);
+    }
+
+    private boolean serves() {
+        return world.nodes().stream().flatMap(node -> node.drivers().stream()).anyMatch(each -> each.id() == kernel);
+    }
+
+    private long count(long number) {
+        try (Client client = client()) {
+            return client.await(client.lookup(NAME, Tally.class).count(number));
+        }
+    }
+
+    private Client client() {
+        return world.clientProcess("caller-" + clients++, "east", options -> options.onKernel(kernel))
+                .client();
+    }
+
+    private void putBack(SimulatedNode node, Image disk) {
+        putBack(List.of(node), List.of(disk));
+    }
+
+    private void putBack(List<SimulatedNode> nodes, List<Image> disks) {
+        for (int i = 0; i < disks.size(); i++) {
+            nodes.get(i).restoreDisk(disks.get(i));
+        }
+        world.heal();
+        world.run(A_WHILE);
+    }
+}
