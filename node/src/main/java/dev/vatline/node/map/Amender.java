@@ -100,12 +100,13 @@ final class Amender {
                 .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
                 .toList();
         for (Seat seat : held) {
-            // The map's replica goes to another region once no running node of its own can take it.
-            boolean canCross = seat.kernel() == Charter.KEEPERS
-                    && draft.nodes.stream()
-                            .anyMatch(other -> other.standing() == Standing.ACTIVE
-                                    && roll.isPresent(other.id())
-                                    && !seat.replicas().contains(other.id()));
+            // The map's replica, or a spread follower, goes to another region once no running node of its own can take
+            // it.
+            boolean canCross = draft.nodes.stream()
+                    .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
+                    .anyMatch(other -> seat.kernel() == Charter.KEEPERS
+                            ? !seat.replicas().contains(other.id())
+                            : Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
             if (!canCross && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
                 throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first%s"
                         .formatted(

@@ -31,6 +31,14 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
             if (isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its node is being removed"));
             }
+            if (!isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
+                List<String> free = emptiestFirst.stream()
+                        .filter(other -> mayFollowFrom(draft, seat, node, other))
+                        .toList();
+                if (!free.isEmpty()) {
+                    return Optional.of(new Crossing(node, free, "its node is being removed"));
+                }
+            }
             // A silent replica goes first. It keeps its group unsteady, and its region may never be heard from again.
             boolean mayGoHome = isSteady || isGone || !roll.isPresent(node);
             if (placement == Placement.REGION && mayGoHome && !region.equals(seat.region())) {
@@ -44,6 +52,14 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether a spread kernel's replica may go to another region. The one in the kernel's own region never leaves it. */
+    static boolean mayFollowFrom(CharterDraft draft, Seat seat, int node, String region) {
+        return draft.layout.placement() != Placement.REGION
+                && !draft.nodes.get(node).region().equals(seat.region())
+                && seat.holders().stream()
+                        .noneMatch(holder -> draft.nodes.get(holder).region().equals(region));
     }
 
     /** The placement is spread only once every kernel's leader has said that its voters are. */

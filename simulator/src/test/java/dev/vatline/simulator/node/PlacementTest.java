@@ -3,12 +3,14 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,37 @@ class PlacementTest {
         assertThat(map.kernels())
                 .allMatch(seat -> seat.holders().stream()
                         .allMatch(node -> map.node(node).region().equals(seat.region())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpreadClusterCanLeaveOneOfFourRegions(boolean isDead) {
+        World world = World.plan().spreadReplicas().nodesPerRegion(1).start();
+        Operator operator = new Operator(world, "east");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 2));
+        assertThat(client.await(tally.count(1))).isOne();
+        AdminRequest drain = new AdminRequest.Amend(new Amendment.Drain("south-0"));
+        assertThat(operator.ask(drain)).as("with three regions").isInstanceOf(AdminReply.Refused.class);
+        world.startNode("north-0", "north");
+        operator.amend(new Amendment.Add("north-0", "north", Host.addressOf("north-0")));
+        operator.awaitMap(map -> map.kernels().size() == 4);
+        operator.awaitHealthy();
+        assertThat(operator.ask(drain)).as("with a kernel of its own").isInstanceOf(AdminReply.Refused.class);
+        operator.amend(new Amendment.Retire(List.of(2), "north"));
+        operator.awaitMap(map -> map.isRetired(2));
+        if (isDead) {
+            world.node("south-0").destroy();
+            world.run(Duration.ofSeconds(15));
+        }
+
+        assertThat(operator.ask(drain)).isEqualTo(new AdminReply.Done());
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(map.hasRemoved("south-0")).isTrue();
+        assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
     /** The region is lost before the change is asked for, or while its first moves are under way. */
