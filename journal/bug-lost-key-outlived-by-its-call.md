@@ -13,6 +13,6 @@ Two other ways were rejected on paper. A mark on each keyed call would not be on
 
 **Cost.** Nothing tells a session's call from that of a lost vat which kept its result, so such a call holds the refusals too. The front desk has a new method, and the command one more round of calls.
 
-**Left.** A session's keyed call that has run, and whose returned promise is still undecided, does not hold them. It looks like any lost reader of a feed. Its caller has then been refused for a whole lifetime.
+A call that [has run and returned an undecided promise](bug-lost-session-outlived-by-its-result.md) holds only sessions' names.
 
 **Test.** `LongWaitsTest`.

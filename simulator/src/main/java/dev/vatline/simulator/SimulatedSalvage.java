@@ -67,8 +67,9 @@ public final class SimulatedSalvage implements Salvage.Tools {
     }
 
     @Override
-    public void holdLostKeys(boolean isHeld) {
-        client().await(client().frontDesk().holdLostKeys(isHeld));
+    public void holdLostKeys(boolean areKeysHeld, boolean areSessionsHeld) {
+        client().await(client().frontDesk().holdLostKeys(areKeysHeld));
+        client().await(client().frontDesk().holdLostSessions(areSessionsHeld));
     }
 
     @Override

@@ -160,9 +160,10 @@ public final class AbandonCommand implements Callable<Integer> {
         }
 
         @Override
-        public void holdLostKeys(boolean isHeld) {
+        public void holdLostKeys(boolean areKeysHeld, boolean areSessionsHeld) {
             try (Client client = Client.connect(options.inRegion(null))) {
-                client.await(client.frontDesk().holdLostKeys(isHeld));
+                client.await(client.frontDesk().holdLostKeys(areKeysHeld));
+                client.await(client.frontDesk().holdLostSessions(areSessionsHeld));
             }
         }
 

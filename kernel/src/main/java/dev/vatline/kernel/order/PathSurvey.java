@@ -62,6 +62,7 @@ final class PathSurvey {
     private final List<Wait> waits = new ArrayList<>();
     private final Map<Long, OldPath> oldPaths = new TreeMap<>();
     private boolean hasLostHostWaiting;
+    private boolean hasLostCallerWaiting;
 
     PathSurvey(Set<Integer> abandoned) {
         this.abandoned = abandoned;
@@ -109,13 +110,22 @@ final class PathSurvey {
     void watcher(@Nullable Watcher watcher) {
         if (watcher != null) {
             answer(watcher.holder(), watcher.ticket());
-            hasLostHostWaiting |= abandoned.contains(watcher.kernel()) && Names.isSystemVat(watcher.holder());
+            if (abandoned.contains(watcher.kernel())) {
+                hasLostHostWaiting |= Names.isSystemVat(watcher.holder());
+                hasLostCallerWaiting |=
+                        watcher.holder() != Names.NONE && !Names.isPromise(watcher.holder()) && !watcher.isSole();
+            }
         }
     }
 
     /** Whether a survivor still owes an answer to an abandoned kernel's host, as it does for each of its keyed calls. */
     boolean hasLostHostWaiting() {
         return hasLostHostWaiting;
+    }
+
+    /** Whether one owes a result that its lost caller had kept. Nothing tells a session from a vat. */
+    boolean hasLostCallerWaiting() {
+        return hasLostCallerWaiting;
     }
 
     void answer(long holder, long ticket) {

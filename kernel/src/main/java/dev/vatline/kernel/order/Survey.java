@@ -48,13 +48,15 @@ public final class Survey extends Tally {
      * @param isLast false if another survey must follow these repairs
      * @param strandedReferences how many references to surviving objects are broken, and stay so
      * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
+     * @param hasLostCallers whether one has yet to settle a result whose key a lost session may have kept
      */
     public record Findings(
             Map<Integer, List<Repair>> repairs,
             Map<Integer, Long> lastBatches,
             boolean isLast,
             long strandedReferences,
-            boolean hasLostRequests) {}
+            boolean hasLostRequests,
+            boolean hasLostCallers) {}
 
     private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
 
@@ -214,7 +216,12 @@ public final class Survey extends Tally {
         boolean hasRenewed =
                 renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
         return new Findings(
-                repairs, lastBatches, isLast && !hasRenewed, stranded, hasLostCalls || paths.hasLostHostWaiting());
+                repairs,
+                lastBatches,
+                isLast && !hasRenewed,
+                stranded,
+                hasLostCalls || paths.hasLostHostWaiting(),
+                paths.hasLostCallerWaiting());
     }
 
     @Override

@@ -30,16 +30,19 @@ public final class Salvage {
     private static final int MOST_PAUSES = 30;
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final String HELD_KEYS =
-            "some requests of the lost kernels still wait in survivors, so KeyLost does not end"
-                    + " by itself. It ends a key's lifetime after a `vatline abandon` that finds none, or with --forget-keys";
+            "some requests of the lost kernels still wait in survivors, so KeyLost does not end";
+    private static final String HELD_SESSIONS =
+            "some results that lost callers awaited are still undecided, so KeyLost for sessions' names does not end";
+    private static final String REMEDY =
+            " by itself. It ends a key's lifetime after a `vatline abandon` that finds none, or with --forget-keys";
 
     /** What a salvage needs besides an operator's requests. */
     public interface Tools extends Backup.Waiter {
         /** Calls {@code FrontDesk.relist}, and returns its result. */
         List<String> relist(List<Integer> heirs);
 
-        /** Calls {@code FrontDesk.holdLostKeys}, and awaits it. */
-        void holdLostKeys(boolean isHeld);
+        /** Calls {@code FrontDesk.holdLostKeys} and {@code holdLostSessions}, and awaits them. */
+        void holdLostKeys(boolean areKeysHeld, boolean areSessionsHeld);
 
         void pause(Duration time);
 
@@ -90,14 +93,15 @@ public final class Salvage {
                     .count();
             if (findings.isLast()) {
                 if (!map.heirs().isEmpty()) {
-                    tools.holdLostKeys(findings.hasLostRequests());
+                    tools.holdLostKeys(findings.hasLostRequests(), findings.hasLostCallers());
                 }
                 AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
                 Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
                 // A kernel with the old map would still look for names in the lost shards.
                 reachAll(false);
-                if (findings.hasLostRequests()) {
-                    notes = Stream.concat(notes.stream(), Stream.of(HELD_KEYS)).toList();
+                if (findings.hasLostRequests() || findings.hasLostCallers()) {
+                    String held = (findings.hasLostRequests() ? HELD_KEYS : HELD_SESSIONS) + REMEDY;
+                    notes = Stream.concat(notes.stream(), Stream.of(held)).toList();
                 }
                 return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
             }

@@ -73,6 +73,9 @@ public interface Host extends FrontDesk {
     /** At every kernel. */
     Promise<Void> holdOwnLostKeys(boolean isHeld);
 
+    /** At every kernel. */
+    Promise<Void> holdOwnLostSessions(boolean isHeld);
+
     /** At the shard of the references' names. */
     Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references);
 

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import java.time.Instant;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * An abandoned kernel takes idempotency keys with it, so a retry would look new and run again. Until those keys would have
  * expired, whatever could be one of them is refused.
  *
- * @param expiries for each abandoned kernel, when its last key would have expired, had the time taken no step
+ * @param expiries for each abandoned kernel, when its last key would have expired, had the time taken no step. A row under
+ *     the complement of its number can keep sessions' names refused for longer.
  */
 record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     private static final String REMEDY =
@@ -28,24 +30,33 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
 
     /** Stops the wait from ending, or starts it again if it was stopped. */
     void hold(boolean isHeld) {
-        abandoned().forEach(kernel -> {
-            Instant expiry = expiries.get(kernel);
-            if (isHeld && !Instant.EPOCH.equals(expiry)) {
-                expiries.put(kernel, HELD);
-            } else if (HELD.equals(expiry)) {
-                expiries.put(kernel, now.plus(hosts.keyLifetime()));
-            }
-        });
+        abandoned().forEach(kernel -> hold(kernel, kernel, isHeld));
+    }
+
+    /** As {@link #hold}, for sessions' names alone. */
+    void holdSessions(boolean isHeld) {
+        abandoned().forEach(kernel -> hold(kernel, ~kernel, isHeld));
+    }
+
+    private void hold(int kernel, int row, boolean isHeld) {
+        if (isHeld && !Instant.EPOCH.equals(expiries.get(kernel))) {
+            expiries.put(row, HELD);
+        } else if (HELD.equals(expiries.get(row))) {
+            expiries.put(row, now.plus(hosts.keyLifetime()));
+        }
     }
 
     void forget() {
-        abandoned().forEach(kernel -> expiries.put(kernel, Instant.EPOCH));
+        abandoned().forEach(kernel -> {
+            expiries.put(kernel, Instant.EPOCH);
+            expiries.remove(~kernel);
+        });
     }
 
     /** For a key that this shard does not have. A refusal must be returned, since throwing it would undo {@link #start}. */
     @Nullable
     Refusal refusalOfKey(String key) {
-        if (mayHaveBeenLost(key)) {
+        if (mayHaveBeenLost(key, this::isInDoubt)) {
             start();
             return new Refusals.KeyLost(
                     "an abandoned kernel would have kept this key, so an earlier attempt may have run."
@@ -57,7 +68,7 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     /** For a session that is about to be made. {@code earlierKernel} is negative if this shard knows of none. */
     @Nullable
     Refusal refusalOfSession(String name, int earlierKernel) {
-        if (earlierKernel < 0 ? mayHaveBeenLost(name) : isInDoubt(earlierKernel)) {
+        if (earlierKernel < 0 ? mayHaveBeenLost(name, this::hasSessionsInDoubt) : hasSessionsInDoubt(earlierKernel)) {
             start();
             return new Refusals.KeyLost("an abandoned kernel may have had the session " + name
                     + ", whose keyed requests would run again. If you have none to retry, use another name." + REMEDY);
@@ -65,12 +76,16 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
         return null;
     }
 
-    private boolean mayHaveBeenLost(String name) {
-        return hosts.shardNumber(name) != hosts.ownKernel() && abandoned().anyMatch(this::isInDoubt);
+    private boolean mayHaveBeenLost(String name, IntPredicate isInDoubt) {
+        return hosts.shardNumber(name) != hosts.ownKernel() && abandoned().anyMatch(isInDoubt);
     }
 
-    private boolean isInDoubt(int kernel) {
-        Instant expiry = expiries.get(kernel);
+    private boolean hasSessionsInDoubt(int kernel) {
+        return isInDoubt(kernel) || (expiries.containsKey(~kernel) && isInDoubt(~kernel));
+    }
+
+    private boolean isInDoubt(int row) {
+        Instant expiry = expiries.get(row);
         long lifetimeMillis = hosts.keyLifetime().toMillis();
         return expiry == null
                 || expiry.equals(HELD)

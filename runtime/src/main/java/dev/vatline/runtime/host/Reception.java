@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The part of a host that clients and vats call. It checks the caller's grant, and passes each request to its shard. */
 abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
@@ -228,10 +229,19 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     @Override
     public Promise<Void> holdLostKeys(boolean isHeld) {
+        return holdEverywhere(host -> host.holdOwnLostKeys(isHeld));
+    }
+
+    @Override
+    public Promise<Void> holdLostSessions(boolean isHeld) {
+        return holdEverywhere(host -> host.holdOwnLostSessions(isHeld));
+    }
+
+    private Promise<Void> holdEverywhere(Function<Host, Promise<Void>> hold) {
         requireAdministrator("abandon kernels");
         // The heirs of lost shards are not shards yet.
         var parts = hosts().liveKernels()
-                .mapToObj(kernel -> hosts().at(kernel).holdOwnLostKeys(isHeld))
+                .mapToObj(kernel -> hold.apply(hosts().at(kernel)))
                 .toList();
         return after(parts).allKept(parts);
     }

@@ -125,6 +125,22 @@ record Relisting(
         return history == null ? program : join(List.of(program, hosts.at(heir).inheritHistory(name, history)));
     }
 
+    /** At the heir, which has the reach of the first kernel to tell it of the program. A lost change may have got to only some. */
+    Promise<List<String>> alignReach(
+            String name, int kernel, Installation theirs, List<String> reach, List<String> notes) {
+        if (theirs.reach().equals(reach)) {
+            return Promise.of(notes);
+        }
+        Promise<Void> aligned =
+                hosts.at(kernel).install(name, theirs.current(), theirs.staged(), reach, List.of(), theirs.doubtful());
+        String note =
+                "a change to the reach of %s was under way, and it now reaches %s: repeat it".formatted(name, reach);
+        return join(List.of(
+                Promise.of(notes),
+                Promise.of(List.of(note)),
+                waits.after(aligned).changesEnded()));
+    }
+
     /** Frees the names of the vats that were lost. */
     Promise<List<String>> unlistLost(String from) {
         Table.Page<String, Shard.Listing> page = vats.read(vats.range(from, null), STEP_ROWS);

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,13 @@ public final class SystemObject extends Reception {
     public Promise<Void> holdOwnLostKeys(boolean isHeld) {
         requireHost();
         lostKeys().hold(isHeld);
+        return Promise.done();
+    }
+
+    @Override
+    public Promise<Void> holdOwnLostSessions(boolean isHeld) {
+        requireHost();
+        lostKeys().holdSessions(isHeld);
         return Promise.done();
     }
 
@@ -579,7 +587,9 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar) {
-        return Promise.of(registry().inherit(program, kernel, installation, jar));
+        List<String> notes = registry().inherit(program, kernel, installation, jar);
+        List<String> reach = Objects.requireNonNull(programs.get(program)).reach();
+        return relisting().alignReach(program, kernel, installation, reach, notes);
     }
 
     @Override

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lost shard's request still waits in a survivor when the repairs have ended. */
 class LongWaitsTest {
@@ -117,6 +119,38 @@ class LongWaitsTest {
         assertThat(site.failureOf(late.list("", "", 1))).isEmpty();
     }
 
+    /** The name is in the shard of a survivor, or in the lost one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void soItIsWhileThePromiseThatItsCallReturnedIsUndecided(int shard) {
+        Site site = withShortKeys();
+        String name = site.nameInShard(0);
+        String session = site.nameInShard(shard);
+        Book book = site.book(name, 0);
+        Client payer = site.world
+                .clientProcess(
+                        "payer", "south", options -> options.named(session).onKernel(2))
+                .client();
+        Book found = payer.await(payer.lookup(name, Book.class));
+        var _ = payer.once("order", () -> Promise.of(found.whenOpen()));
+        site.world.settle();
+        assertThat(site.abandonTheSouth().notes()).anyMatch(note -> note.contains("KeyLost"));
+        site.world.run(KEY_LIFETIME.multipliedBy(2));
+
+        assertThat(failureOfAttaching(site, "early", session)).isEqualTo("KeyLost");
+        List<Packed> write = List.of(message("826577726974656470616964"));
+        assertThat(site.failureOf(site.client.frontDesk().callOnce(site.nameInShard(2), "new", name, write)))
+                .as("the keys of shards are not held")
+                .isEmpty();
+
+        book.open();
+        site.world.settle();
+        assertThat(site.repair().notes()).isEmpty();
+        assertThat(failureOfAttaching(site, "soon", session)).isEqualTo("KeyLost");
+        site.world.run(KEY_LIFETIME.plusSeconds(1));
+        assertThat(failureOfAttaching(site, "late", session)).isEmpty();
+    }
+
     @Test
     void soIsAKeyOfAShardThatWasRetiredIntoTheLostKernel() {
         Site site = withShortKeys();
@@ -132,6 +166,13 @@ class LongWaitsTest {
         site.world.run(KEY_LIFETIME.multipliedBy(2));
 
         assertThat(site.failureOf(call.get())).isEqualTo("KeyLost");
+    }
+
+    private static String failureOfAttaching(Site site, String process, String session) {
+        Client client = site.world
+                .clientProcess(process, "east", options -> options.named(session))
+                .client();
+        return site.failureOf(client.list("", "", 1));
     }
 
     private static Site withShortKeys() {

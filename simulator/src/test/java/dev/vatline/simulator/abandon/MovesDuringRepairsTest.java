@@ -34,8 +34,8 @@ class MovesDuringRepairsTest {
             }
 
             @Override
-            public void holdLostKeys(boolean isHeld) {
-                site.tools.holdLostKeys(isHeld);
+            public void holdLostKeys(boolean areKeysHeld, boolean areSessionsHeld) {
+                site.tools.holdLostKeys(areKeysHeld, areSessionsHeld);
             }
 
             @Override

@@ -90,6 +90,32 @@ class ProgramsAndFeedsTest {
         }
     }
 
+    /** The change gets to one of the two survivors. */
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void everySurvivorHasOneReachAfterAChangeOfItHasLostItsShard(String behind) {
+        String program = site.nameInShard(2);
+        Blueprint shop = Blueprint.of("Shop").fromProgram(program);
+        client.await(client.frontDesk().deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        site.book("book", 0);
+        List<Till> tills = List.of(
+                client.await(client.create("east", Till.class, shop.onKernel(0))),
+                client.await(client.create("west", Till.class, shop.onKernel(1))));
+        site.world.settle();
+        site.freeze("south", behind);
+        var _ = client.frontDesk().deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.of(List.of("book")));
+        site.world.run(Duration.ofMillis(300));
+
+        List<String> notes = site.abandonTheSouth().notes();
+
+        assertThat(tills.stream()
+                        .map(till -> site.failureOf(Promise.of(till.find("book"))))
+                        .distinct())
+                .singleElement()
+                .isIn("", "NotAllowed");
+        assertThat(notes).anyMatch(note -> note.contains("repeat it"));
+    }
+
     @Test
     void aFeedWhoseReaderWaitedInTheLostKernelCanBeWaitedForAgain() {
         Hub hub = client.await(

@@ -110,6 +110,9 @@ public interface FrontDesk extends Remote {
      */
     Promise<Void> holdLostKeys(boolean isHeld);
 
+    /** As {@link #holdLostKeys}, for sessions' names alone. They are refused while either says so. */
+    Promise<Void> holdLostSessions(boolean isHeld);
+
     /** Stops refusing, with {@code KeyLost}, the keys and sessions that abandoned kernels may have had. */
     Promise<Void> forgetLostKeys();
 }
