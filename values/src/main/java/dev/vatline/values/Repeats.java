@@ -25,12 +25,22 @@ public final class Repeats {
     /** An object's first identity hash costs more than a search of this many. */
     private static final int MOST_SEARCHED = 16;
 
+    private static final ClassValue<Boolean> MAY_BE_VIEW = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type.getName()
+                    .matches("java\\.util\\.(?!ImmutableCollections|Collections\\$(Empty|Singleton|Copies))\\w+\\$.*");
+        }
+    };
+
     private record Written(Object value, int offset) {}
 
     private final List<Written> first = new ArrayList<>();
     private @Nullable Map<Object, Integer> others;
     private final List<List<Integer>> pairs = new ArrayList<>();
     private int mutableCount;
+    private final List<Object> containers = new ArrayList<>();
+    private final List<Object> views = new ArrayList<>();
 
     /** Whether it is an array, or one of the JDK's collections that owns its items and can be changed. */
     public static boolean isMutable(Object value) {
@@ -47,6 +57,16 @@ public final class Repeats {
                 || value.getClass().isArray();
     }
 
+    /** The collections, maps and arrays that can be changed, each after those that are inside it. */
+    public List<Object> containers() {
+        return containers;
+    }
+
+    /** Those of the JDK's collections and maps that may only show another. */
+    public List<Object> views() {
+        return views;
+    }
+
     /** For each repeat, the offset of its first place and then its own. */
     List<List<Integer>> pairs() {
         return pairs;
@@ -59,7 +79,13 @@ public final class Repeats {
     /** A record counts too, since its constructor may copy what it is read with. */
     void written(Object value, int offset, int mutableCountBefore) {
         if (value instanceof Record ? mutableCount > mutableCountBefore : isMutable(value)) {
+            int repeated = pairs.size();
             note(value, offset);
+            if (pairs.size() == repeated && !(value instanceof Record)) {
+                containers.add(value);
+            }
+        } else if (MAY_BE_VIEW.get(value.getClass())) {
+            views.add(value);
         }
     }
 

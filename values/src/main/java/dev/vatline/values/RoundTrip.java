@@ -4,6 +4,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.api.spi.Ready;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -39,6 +40,20 @@ public final class RoundTrip {
             BigInteger.class,
             BigDecimal.class,
             byte[].class);
+
+    private static final Set<String> BEHAVIOUR = Set.of("add", "contains", "get", "put", "removeEldestEntry");
+
+    /** Whether a class extends one of the JDK's collections to change what it keeps or finds. */
+    private static final ClassValue<Boolean> HAS_RULES = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type.getClassLoader() != null
+                    && (Arrays.stream(type.getDeclaredMethods())
+                                    .map(Method::getName)
+                                    .anyMatch(BEHAVIOUR::contains)
+                            || get(type.getSuperclass()));
+        }
+    };
 
     private RoundTrip() {}
 
@@ -114,15 +129,18 @@ public final class RoundTrip {
         Snapshot before = Snapshot.of(components);
         Object again = type.make(components);
         if (before.isOutdated()) {
-            throw ValueException.unsupported("the constructor of " + shape.describe()
-                    + " would change a collection each time that it is read: convert it in a static method instead");
+            throw constructorWouldChange(shape.type(), "a collection");
         }
         for (int i = 0; i < components.length; i++) {
             if (!isSame(components[i], type.component(again, i))) {
-                throw ValueException.unsupported("the constructor of " + shape.describe() + " would change "
-                        + type.names().get(i) + " each time that it is read: convert it in a static method instead");
+                throw constructorWouldChange(shape.type(), type.names().get(i));
             }
         }
+    }
+
+    static ValueException constructorWouldChange(Class<?> record, String what) {
+        return ValueException.unsupported("the constructor of " + record.getSimpleName() + " would change " + what
+                + " each time that it is read: convert it in a static method instead");
     }
 
     /** A constructor may copy its components, and a copy of a queue or an array is not equal to it. */
@@ -134,7 +152,16 @@ public final class RoundTrip {
                         && Arrays.deepEquals(items.toArray(), copies.toArray()));
     }
 
+    private static void requireNoRulesOfItsOwn(Object collection) {
+        Class<?> type = collection.getClass();
+        if (type.getClassLoader() != null && Repeats.isMutable(collection) && HAS_RULES.get(type)) {
+            throw ValueException.unsupported("this " + type.getName()
+                    + " would come back as a plain collection, without the methods that it overrides");
+        }
+    }
+
     private static void items(Object value, Shape item) {
+        requireNoRulesOfItsOwn(value);
         if (value instanceof Queue && !(value instanceof Deque)) {
             throw wouldChange(value, "use an ArrayDeque");
         } else if (value instanceof Set<?> set) {
@@ -148,6 +175,7 @@ public final class RoundTrip {
     }
 
     private static void entries(Map<?, ?> map, Shape key, Shape value) {
+        requireNoRulesOfItsOwn(map);
         if (map instanceof IdentityHashMap || map instanceof WeakHashMap) {
             throw wouldChange(map, "use a HashMap");
         } else if (map instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
@@ -196,7 +224,7 @@ public final class RoundTrip {
     private static void plain(Object value) {
         if (value instanceof List<?>) {
             items(value, Scalar.ANY);
-        } else if (value instanceof Map<?, ?> map && !(map instanceof SortedMap)) {
+        } else if (value instanceof Map<?, ?> map) {
             if (map.keySet().stream().anyMatch(Objects::isNull)) {
                 throw wouldChange(value, "where the declared type is Object, a map cannot have a null key");
             }

@@ -26,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class ValueWriter {
     private int itemCount;
     private @Nullable KeptComponents kept;
     private boolean keepsSharing;
+    private boolean isSent;
     private @Nullable Repeats repeats;
 
     private ValueWriter(Scope scope, CborWriter out) {
@@ -77,6 +79,16 @@ public final class ValueWriter {
     /** Has records written with the unknown components that they were read with. */
     public void restore(KeptComponents components) {
         kept = components.isEmpty() ? null : components;
+    }
+
+    /** Says that the value is a message or a result, which nothing checks against a declared type. */
+    void expectSent() {
+        isSent = true;
+    }
+
+    /** What has been noted since {@link #keepSharing}, or null if there was nothing to note. */
+    public @Nullable Repeats noted() {
+        return repeats;
     }
 
     /** Starts to note each object that is written twice, for {@link #appendRepeats}. */
@@ -193,6 +205,8 @@ public final class ValueWriter {
         if (keepsSharing) {
             repeats = repeats == null ? new Repeats() : repeats;
             repeats.written(value, offset, mutableCount);
+        } else if (isSent && value instanceof Record record) {
+            SentRecords.requireStable(record);
         }
     }
 
@@ -242,6 +256,8 @@ public final class ValueWriter {
         if (items instanceof SortedSet<?> sorted) {
             requireNaturalOrder(sorted.comparator());
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
+        } else if (!isSent && items instanceof Set<?> set && isWrapper(set) && isSortedInside(set)) {
+            out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (items instanceof Set) {
             out.head(Cbor.TAG, items instanceof EnumSet ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
         }
@@ -262,6 +278,8 @@ public final class ValueWriter {
         if (map instanceof SortedMap<?, ?> sorted) {
             requireNaturalOrder(sorted.comparator());
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
+        } else if (!isSent && isWrapper(map) && isSortedInside(map.keySet())) {
+            out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (map instanceof EnumMap) {
             out.head(Cbor.TAG, Cbor.BY_ENUM_TAG);
         } else if (!byName) {
@@ -279,6 +297,17 @@ public final class ValueWriter {
             unwritten--;
         }
         endList(unwritten);
+    }
+
+    private static boolean isWrapper(Object collection) {
+        return collection.getClass().getName().startsWith("java.util.Collections$");
+    }
+
+    /** The JDK's wrappers hide what they wrap, but pass on its spliterator. */
+    private static boolean isSortedInside(Set<?> set) {
+        Spliterator<?> items = set.spliterator();
+        return items.hasCharacteristics(Spliterator.SORTED)
+                && (items.getComparator() == null || items.getComparator().equals(Comparator.naturalOrder()));
     }
 
     /** A program's own collection can say anything. */

@@ -14,6 +14,7 @@ public final class Values {
     /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
     public static Value encode(@Nullable Object object, Scope scope) {
         return ValueWriter.write(scope, out -> {
+            out.expectSent();
             scope.prepareResult(out);
             out.value(object);
         });
@@ -44,6 +45,7 @@ public final class Values {
     /** A message: a list of the method's name and its arguments. */
     public static Value message(String method, List<?> arguments, Scope scope) {
         return ValueWriter.write(scope, out -> {
+            out.expectSent();
             out.startList(1 + arguments.size());
             out.value(method);
             arguments.forEach(out::value);

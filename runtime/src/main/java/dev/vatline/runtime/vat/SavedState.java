@@ -72,6 +72,7 @@ public final class SavedState {
             for (int i = 0; i < object.unknownFields().size(); i++) {
                 out.field(object.unknownFields().get(i));
             }
+            LiveViews.requireNone(out.noted(), object.type());
             out.endFields();
             out.appendRepeats();
             out.endList();

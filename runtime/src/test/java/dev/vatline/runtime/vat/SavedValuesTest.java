@@ -7,7 +7,9 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
+import dev.vatline.values.PlainValues;
 import dev.vatline.wire.Act;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -40,6 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SavedValuesTest {
     interface Script extends Remote {
         Promise<String> run(String name);
+
+        Promise<Object> answer(Object given);
     }
 
     interface Steps {
@@ -59,6 +63,32 @@ class SavedValuesTest {
     record Copying(List<String> items) {
         Copying {
             items = new ArrayList<>(items);
+        }
+    }
+
+    record Rules(Collection<String> names) {}
+
+    record Guarded(List<String> items) {
+        Guarded {
+            items = Collections.unmodifiableList(items);
+        }
+    }
+
+    record Growing(List<String> items) {
+        Growing {
+            items.add("fee");
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Sealed(byte[] data) {}
+
+    record Defensive(String name, Optional<Sealed> inside, Map<String, byte[]> parts) {
+        Defensive {
+            name = name.strip();
+            inside = inside.map(old -> new Sealed(old.data().clone()));
+            parts = new TreeMap<>(parts);
+            parts.replaceAll((_, part) -> part.clone());
         }
     }
 
@@ -85,6 +115,10 @@ class SavedValuesTest {
         private List<String> alias;
         private Collection<String> view;
         private Optional<Copying> latest;
+        private Rules rules;
+        private Set<String> names;
+        private final List<Guarded> guarded = new ArrayList<>();
+        private final Map<String, List<String>> byName = new HashMap<>();
         private final Map<Integer, Copying> byNumber = new HashMap<>();
 
         @Override
@@ -182,6 +216,52 @@ class SavedValuesTest {
                     lists.put("k", before);
                     return run("getChangePut");
                 }
+                case "viewInRecord" -> rules = new Rules(Collections.unmodifiableList(history));
+                case "keysInRecord" -> rules = new Rules(days.keySet());
+                case "viewOfInner" -> {
+                    byName.put("ann", new ArrayList<>(List.of("a")));
+                    view = Collections.unmodifiableList(byName.get("ann"));
+                }
+                case "ownWrappers" -> {
+                    history.add("h");
+                    sets.add(history);
+                    guarded.add(new Guarded(new ArrayList<>(history)));
+                    guarded.add(new Guarded(new ArrayList<>()));
+                    rules = new Rules(new HashMap<>(days).keySet());
+                    later().take(new Basket(history));
+                }
+                case "showWrappers" -> {
+                    return Promise.of(guarded + " " + rules + " " + sets + " " + days);
+                }
+                case "wrapSorted" -> {
+                    map = Collections.synchronizedMap(new TreeMap<>(Map.of("m", 1L)));
+                    names = Collections.synchronizedSet(new TreeSet<>(Set.of("m")));
+                    anything = Collections.unmodifiableMap(new TreeMap<>(Map.of("m", 1L)));
+                }
+                case "addFirst" -> {
+                    map.put("a", 2L);
+                    names.add("a");
+                    return Promise.of(map + " " + names + " " + anything);
+                }
+                case "bounded" ->
+                    map = new LinkedHashMap<>() {
+                        @Override
+                        protected boolean removeEldestEntry(Map.Entry<String, Long> eldest) {
+                            return size() > 2;
+                        }
+                    };
+                case "plainSubclass" -> map = new LinkedHashMap<>(Map.of("m", 1L)) {};
+                case "sendChanged" -> {
+                    var _ = export(Script.class, this).answer(List.of(new Cents(1)));
+                }
+                case "sendGrowing" -> {
+                    var _ = export(Script.class, this).answer(new Growing(new ArrayList<>()));
+                }
+                case "sendCopying" -> {
+                    byte[] data = {1};
+                    var _ = export(Script.class, this)
+                            .answer(new Defensive(" a", Optional.of(new Sealed(data)), Map.of("k", data)));
+                }
                 case "keySet" -> view = days.keySet();
                 case "changeAfterGet" -> lists.get("k").add("x");
                 case "changeInRecord" -> books.get("k").prices().put("m", 2L);
@@ -224,6 +304,11 @@ class SavedValuesTest {
         }
 
         @Override
+        public Promise<Object> answer(Object given) {
+            return Promise.of(new Cents((Long) given));
+        }
+
+        @Override
         public void take(Basket taken) {}
 
         private static Basket overfull() {
@@ -244,6 +329,32 @@ class SavedValuesTest {
     @Test
     void aSortedCollectionStaysSortedWhateverItIsDeclaredAs() {
         assertThat(bench.ask(store, "run", "sorted")).isEqualTo("Book[prices={a=2, m=1}] {a=[], m=[1, 5]} [null]");
+    }
+
+    @Test
+    void soDoesOneInsideAWrapper() {
+        bench.ask(store, "run", "wrapSorted");
+        assertThat(bench.ask(store, "run", "addFirst")).isEqualTo("{a=2, m=1} [a, m] {m=1}");
+    }
+
+    @Test
+    void aWrapperOfWhatNothingElseHoldsIsSavedAndItsTrialLeavesNoTrace() {
+        Turn turn = bench.call(store, "run", "ownWrappers");
+
+        assertThat(PlainValues.of(Bench.acts(turn, Act.Await.class).getFirst().message())
+                        .toString())
+                .contains("items=[h]");
+        assertThat(bench.ask(store, "run", "showWrappers"))
+                .isEqualTo("[Guarded[items=[h]], Guarded[items=[]]] Rules[names=[m]] [[h]] {m=[5]}");
+        assertThat(bench.ask(store, "run", "plainSubclass")).isEqualTo("done");
+    }
+
+    @Test
+    void aRecordIsSentOnlyIfItsConstructorWouldLeaveItAsItIs() {
+        assertThatThrownBy(() -> bench.ask(store, "answer", 1))
+                .hasMessageContaining("the constructor of Cents would change amount");
+        assertThat(bench.ask(store, "answer", 0)).isEqualTo(Map.of("amount", 0L));
+        assertThat(bench.ask(store, "run", "sendCopying")).isEqualTo("done");
     }
 
     @Test
@@ -309,6 +420,12 @@ class SavedValuesTest {
             sharedAsTwoTypes | would come back as two
             wrapper         | field Store.view: it is a view of history
             part            | field Store.view: it is a view of days
+            viewInRecord    | is a view of another collection
+            keysInRecord    | is a view of another collection
+            viewOfInner     | is a view of another collection
+            bounded         | would come back as a plain collection
+            sendChanged     | the constructor of Cents would change amount
+            sendGrowing     | the constructor of Growing would change a collection
             payOneself      | UnsavedChange: two copies of one row of table lists
             keySet          | field Store.view: it is a view of days
             """)

@@ -1,0 +1,87 @@
+package dev.vatline.values;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses to send a record that its own constructor would change, since the reader runs that again. The sender must
+ * check it: a reader cannot tell that from another class's record, which its constructor is free to normalize.
+ */
+final class SentRecords {
+    private SentRecords() {}
+
+    /** The record has been written, so it does not contain itself. */
+    static void requireStable(Record record) {
+        RecordType type = RecordType.of(record.getClass());
+        @Nullable Object[] components = componentsOf(record, type);
+        Snapshot before = Snapshot.of(components);
+        Object again;
+        try {
+            again = type.make(components);
+        } catch (ValueException _) {
+            // A reader that refuses it too says so.
+            return;
+        }
+        if (before.isOutdated()) {
+            throw RoundTrip.constructorWouldChange(record.getClass(), "a collection");
+        }
+        for (int i = 0; i < components.length; i++) {
+            if (differ(components[i], type.component(again, i))) {
+                throw RoundTrip.constructorWouldChange(
+                        record.getClass(), type.names().get(i));
+            }
+        }
+    }
+
+    /** A deep copy is no change, though arrays and some libraries' classes are equal only to themselves. */
+    private static boolean differ(@Nullable Object one, @Nullable Object other) {
+        if (Objects.deepEquals(one, other)) {
+            return false;
+        }
+        return switch (one) {
+            case null -> true;
+            case Optional<?> optional
+            when other instanceof Optional<?> copy -> differ(optional.orElse(null), copy.orElse(null));
+            case Record record
+            when record.getClass().isInstance(other) -> {
+                RecordType type = RecordType.of(record.getClass());
+                yield anyDiffer(componentsOf(record, type), componentsOf(Objects.requireNonNull(other), type));
+            }
+            case Collection<?> items
+            when other instanceof Collection<?> copy -> anyDiffer(items.toArray(), copy.toArray());
+            case Map<?, ?> map
+            when other instanceof Map<?, ?> copy ->
+                map.size() != copy.size()
+                        || map.entrySet().stream()
+                                .anyMatch(entry -> differ(entry.getValue(), valueIn(copy, entry.getKey())));
+            case Object[] items when other instanceof Object[] copy -> anyDiffer(items, copy);
+            default ->
+                other == null
+                        || one instanceof Enum
+                        || one instanceof Record
+                        || one.getClass().getClassLoader() == null;
+        };
+    }
+
+    private static @Nullable Object valueIn(Map<?, ?> map, @Nullable Object key) {
+        return key == null ? null : map.get(key);
+    }
+
+    private static boolean anyDiffer(@Nullable Object[] some, @Nullable Object[] others) {
+        boolean isFound = some.length != others.length;
+        for (int i = 0; !isFound && i < some.length; i++) {
+            isFound = differ(some[i], others[i]);
+        }
+        return isFound;
+    }
+
+    private static @Nullable Object[] componentsOf(Object record, RecordType type) {
+        @Nullable Object[] components = new Object[type.names().size()];
+        Arrays.setAll(components, i -> type.component(record, i));
+        return components;
+    }
+}
