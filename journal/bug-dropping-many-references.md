@@ -15,6 +15,6 @@ With lots of one name, random runs showed that this must not apply to a loop of 
 
 **Cost.** References past the first 1,024 are released a little later, and lots count as settled promises meanwhile. No format changes.
 
-**Left.** A turn that sends or newly saves about a million different references, cancels joins on as many promises, or drops over four million, still touches all their rows at once. That is by arithmetic, and was not run.
+**Left.** [Sending or saving as many](bug-a-turn-with-too-many-references.md) is now refused. A turn that cancels joins on about a million promises, or drops over four million references, still touches all their rows at once. That is by arithmetic, and was not run.
 
 **Test.** `ManyReferencesTest`.

@@ -11,6 +11,7 @@ import dev.vatline.base.Limits;
  * @param slowestBytesPerSecond no source is slowed below this
  * @param clientReferences a client that holds more references than this is cut
  * @param heapBytes this kernel's share of its node's heap, from which the limits on memory follow
+ * @param nodeBytes what all of the node's kernels have together
  */
 public record Caps(
         long softBytes,
@@ -18,7 +19,8 @@ public record Caps(
         long linkBytes,
         long slowestBytesPerSecond,
         long clientReferences,
-        long heapBytes) {
+        long heapBytes,
+        long nodeBytes) {
     public static final Caps DEFAULT = new Caps(64L << 20, 1L << 30, 16L << 30, 64 << 10, 1_000_000);
 
     /** What a node needs for itself, and for buffers whose size is fixed. */
@@ -37,13 +39,13 @@ public record Caps(
 
     /** For a heap that is large enough to lower no limit. */
     public Caps(long softBytes, long hardBytes, long linkBytes, long slowestBytesPerSecond, long clientReferences) {
-        this(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, Long.MAX_VALUE);
+        this(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     /** For one of the kernels that a node leads. */
     public Caps forHeap(long nodeHeapBytes, int kernels) {
-        long shareBytes = Math.max(nodeHeapBytes - NODE_BYTES, nodeHeapBytes / 4) / kernels;
-        return new Caps(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, shareBytes);
+        long allBytes = Math.max(nodeHeapBytes - NODE_BYTES, nodeHeapBytes / 4);
+        return new Caps(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, allBytes / kernels, allBytes);
     }
 
     /** The largest value. A turn can make three, and until they have left there are up to seven copies of each. */
@@ -53,6 +55,11 @@ public record Caps(
 
     public int turnBytes() {
         return valueBytes() * (Limits.TURN_BYTES / Limits.VALUE_BYTES);
+    }
+
+    /** How many different references a turn may save, or half as many send. More would fill even an idle node's heap. */
+    public long turnReferences() {
+        return nodeBytes / 580;
     }
 
     /** The largest packet that a client may send. */

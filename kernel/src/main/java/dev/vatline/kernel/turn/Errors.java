@@ -110,6 +110,12 @@ public final class Errors {
         return notRun("TooLarge", what + " is " + size + ", and the limit is " + limit);
     }
 
+    public static Outcome.Failure tooManyReferences(long limit) {
+        return notRun(
+                "TooLarge",
+                "this node's heap lets one turn save %d different references, or send half as many".formatted(limit));
+    }
+
     private static Outcome.Failure notRun(String type, String message) {
         return new Outcome.Failure(Outcome.Certainty.NOT_RUN, type, message, ORIGIN);
     }

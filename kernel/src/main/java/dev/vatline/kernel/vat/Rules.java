@@ -57,6 +57,7 @@ public final class Rules {
     private final Rights rights;
     private final NameIndex made = new NameIndex();
     private final NameIndex roots = new NameIndex();
+    private final TouchedReferences touched;
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
 
@@ -64,6 +65,7 @@ public final class Rules {
         this.caps = caps;
         this.actor = actor;
         this.rights = rights;
+        touched = new TouchedReferences(caps.turnReferences(), made::contains);
     }
 
     /** The first rule that the acts or the outcome break, or null. */
@@ -203,6 +205,7 @@ public final class Rules {
 
     /** Counts the settled promises that go with something that is sent. */
     private void carry(long[] references) {
+        requireFew(touched.send(references));
         if (breach == null && sizeBytes <= caps.turnBytes()) {
             sizeBytes += SettledValues.sizeBytes(references, rights::settled, Limits.SHARED_BYTES);
         }
@@ -215,8 +218,16 @@ public final class Rules {
     private void check(int valueBytes, long[] references) {
         limit("a value's size in bytes", valueBytes, caps.valueBytes());
         sizeBytes += valueBytes;
-        for (long name : references) {
-            use(name);
+        requireFew(touched.use(references));
+        // Each look-up fetches an entry, which stays in memory.
+        for (int i = 0; i < references.length && breach == null; i++) {
+            use(references[i]);
+        }
+    }
+
+    private void requireFew(boolean areFew) {
+        if (!areFew && breach == null) {
+            breach = Errors.tooManyReferences(caps.turnReferences());
         }
     }
 
