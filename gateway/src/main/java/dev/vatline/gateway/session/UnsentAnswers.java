@@ -23,11 +23,13 @@ public final class UnsentAnswers {
             return heldBytes > SMALL_BYTES && totalBytes.get() > limitBytes / 4;
         }
 
-        /** Callers that do not read cannot keep another session from having one answer at a time, unless that is huge. */
+        /**
+         * Callers that do not read cannot keep another session from having one answer at a time, unless that is huge, or
+         * other sessions' single answers already fill the spare room.
+         */
         boolean hasRoomFor(long bytes) {
-            return bytes <= SMALL_BYTES
-                    || (heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4)
-                    || totalBytes.get() + bytes <= limitBytes;
+            long spareBytes = heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4 ? limitBytes / 2 : 0;
+            return bytes <= SMALL_BYTES || totalBytes.get() + bytes <= limitBytes + spareBytes;
         }
     }
 

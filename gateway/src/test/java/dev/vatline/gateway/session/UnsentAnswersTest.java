@@ -27,6 +27,21 @@ class UnsentAnswersTest {
     }
 
     @Test
+    void oneUnreadAnswerInEachOfManySessionsIsBoundedToo() {
+        long heldBytes = 0;
+        for (int token = 0; token < 100; token++) {
+            UnsentAnswers.Account session = answers.new Account();
+            if (session.hasRoomFor(ANSWER_BYTES)) {
+                session.add(ANSWER_BYTES);
+                heldBytes += ANSWER_BYTES;
+            }
+        }
+
+        assertThat(heldBytes).isEqualTo(LIMIT_BYTES * 3L / 2);
+        assertThat(answers.new Account().hasRoomFor(100)).isTrue();
+    }
+
+    @Test
     void aSessionWhoseCallersHaveReadGoesOnWhateverOthersHold() {
         UnsentAnswers.Account reader = answers.new Account();
         answers.new Account().add(LIMIT_BYTES);
