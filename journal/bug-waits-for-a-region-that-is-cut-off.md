@@ -8,5 +8,6 @@ Found by: a model that operated real nodes.
 If the giver is cut off between the two packets, the recipient's calls wait for the heal. [Escrow](diversions.md#cuts-that-come-close-together) usually delivers the watch.
 
 A fix needs a second fence in each copy and handle, which surveys and merges must follow. Shortening also relies on the watch being behind the giver's calls. That was judged more likely to break order than to help.
+The short way was tried: a copy that follows no calls got no fence. Dozens of seeds of the random runs then failed, so the second fence is needed.
 
 **Test.** `CutOffKernelTest.soDoesACallOnAPromise`, expected to fail.

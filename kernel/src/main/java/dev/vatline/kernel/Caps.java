@@ -45,7 +45,8 @@ public record Caps(
     /** For one of the kernels that a node leads. */
     public Caps forHeap(long nodeHeapBytes, int kernels) {
         long allBytes = Math.max(nodeHeapBytes - NODE_BYTES, nodeHeapBytes / 4);
-        return new Caps(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, allBytes / kernels, allBytes);
+        return new Caps(
+                softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, allBytes / kernels, allBytes);
     }
 
     /** The largest value. A turn can make three, and until they have left there are up to seven copies of each. */
