@@ -227,6 +227,11 @@ final class Incarnation implements Line.Owner {
                     line.reopen();
                     return;
                 }
+                case ToClient.Merged merged -> {
+                    route.learn(merged);
+                    line.reopen();
+                    return;
+                }
                 case ToClient.Ended(ToClient.Cause cause, String reason) -> {
                     endedByKernel(cause, reason);
                     return;

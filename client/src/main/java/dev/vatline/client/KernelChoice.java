@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.wire.session.ToClient;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,10 @@ final class KernelChoice {
     private final RandomGenerator random;
     private volatile @Nullable ClusterMap map;
     private volatile int kernel = NO_KERNEL;
+
+    /** The last merge that a kernel has told of. The map lacks it while its leader cannot be reached. */
+    private volatile ToClient.@Nullable Merged merged;
+
     private @Nullable Address hint;
     private @Nullable Long fingerprint;
     private int attempt;
@@ -32,7 +37,12 @@ final class KernelChoice {
     /** The kernel that has the session: the chosen one, or its heir. */
     int kernel() {
         ClusterMap known = map;
-        return known == null ? kernel : known.successorOf(kernel);
+        if (known == null) {
+            return kernel;
+        }
+        int holder = known.successorOf(kernel);
+        ToClient.Merged told = merged;
+        return told != null && told.kernel() == holder ? known.successorOf(told.heir()) : holder;
     }
 
     /** The kernel that the session began in, whose number is in the names that it makes. */
@@ -57,6 +67,14 @@ final class KernelChoice {
     void learn(@Nullable ClusterMap newer) {
         if (newer != null && newer.version() > mapVersion()) {
             map = newer;
+        }
+    }
+
+    void learn(ToClient.Merged merge) {
+        if (merge.heir() < map().kernels().size()) {
+            merged = merge;
+            attempt = 0;
+            hint = null;
         }
     }
 

@@ -208,6 +208,7 @@ class FormatsTest {
                 new ToClient.Saved(2),
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
+                new ToClient.Merged(3, 1),
                 new ToClient.Allowed(7)));
         Stream.of(
                         new Event.Lease(3, 4),

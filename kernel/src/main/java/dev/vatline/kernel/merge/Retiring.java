@@ -73,6 +73,10 @@ public final class Retiring {
         pageBytes = 2L * settings.chunkBytes();
         merge = store.table(Space.MERGE, MergeOut::write, MergeOut::read);
         awaited = store.table(Space.AWAITED_KERNELS, (sequence, out) -> out.number(sequence), Decoder::number);
+        MergeOut saved = merge.peek(0, 0);
+        if (saved != null && saved.phase.compareTo(Phase.TURNING) >= 0) {
+            clients.referTo(saved.heir);
+        }
     }
 
     /** Whether a kernel is giving rows to its heir, or getting another's. Its references cannot be counted meanwhile. */
@@ -169,6 +173,7 @@ public final class Retiring {
             case SHIPPING -> ship(out);
             case SHIPPED -> {
                 out.phase = Phase.TURNING;
+                clients.referTo(out.heir);
                 notify(out, out.peers, MergeStage.MERGED);
             }
             case TURNING -> {

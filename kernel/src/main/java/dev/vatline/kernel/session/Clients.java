@@ -43,6 +43,9 @@ public final class Clients {
     private final Map<Long, Attachment> connections = new HashMap<>();
     private final List<Output> farewells = new ArrayList<>();
 
+    /** What a client is told once the sessions have left. */
+    private ToClient referral = new ToClient.Displaced();
+
     public Clients(Store store, Sessions sessions, Events events, Requests requests, Reports reports) {
         this.store = store;
         this.reports = reports;
@@ -100,6 +103,11 @@ public final class Clients {
                 .sorted(Comparator.comparingLong(attachment -> attachment.connection))
                 .forEach(attachment -> dismiss(attachment, new ToClient.Displaced()));
         sessions.restartLifetimes();
+    }
+
+    /** Sends clients to the heir from now on. It must have all the sessions. */
+    public void referTo(int heir) {
+        referral = new ToClient.Merged(store.kernel(), heir);
     }
 
     /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
@@ -165,7 +173,7 @@ public final class Clients {
 
     private void attach(Attachment attachment, FromClient.Attach attach) {
         if (sessions.haveLeft()) {
-            dismiss(attachment, new ToClient.Displaced());
+            dismiss(attachment, referral);
             return;
         }
         if (attach.session().length() > Limits.KEY_BYTES) {

@@ -252,7 +252,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
     public void attach(Visitor client) {
         int leader = leader().node();
-        if (driver != null && driver.kernel().mergeProgress().compareTo(MergeProgress.MERGING) >= 0) {
+        if (driver != null && driver.kernel().mergeProgress() == MergeProgress.MERGING) {
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is being merged into another");
         } else if (driver != null) {
             client.serve(driver);

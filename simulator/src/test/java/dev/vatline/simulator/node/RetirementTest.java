@@ -21,6 +21,8 @@ import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.wire.Retiree;
 import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.Shards;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic.Counter;
@@ -32,7 +34,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What random runs with retirements do not look at. Kernels 0 and 1 are in the east, and 2 and 3 in the west. */
 class RetirementTest {
@@ -77,18 +78,36 @@ class RetirementTest {
     }
 
     @Test
-    @ExpectedToFail("a client learns of the heir only from the map")
     void aRegionThatIsCutOffFromTheMapDuringAMergeServesItsOwnClients() {
         Client client = world.clientProcess("teller", "west", options -> options.onKernel(2))
                 .client();
-        Tally tally = client.await(Traffic.create(client, "tally", 3));
+        String name = IntStream.range(0, 100)
+                .mapToObj(n -> "tally" + n)
+                .filter(candidate -> Shards.numberOf(candidate, world) == 2)
+                .findFirst()
+                .orElseThrow();
+        Tally tally = client.await(Traffic.create(client, name, 3));
         operator.amend(new Amendment.Retire(List.of(2), ""));
+        world.runUntil(() -> world.map().isAnyMerging());
         world.runUntil(() -> world.kernel(2).mergeProgress() == MergeProgress.MERGING);
         world.isolate("west");
 
         Promise<Long> count = tally.count(1);
 
         assertThat(world.runUntil(count::isSettled, Duration.ofSeconds(30))).isTrue();
+        assertThat(client.await(count)).isOne();
+
+        SimulatedNode shared = world.leaderOf(2);
+        shared.crash();
+        shared.restart();
+        Client late = world.clientProcess("late", "west", options -> options.onKernel(2))
+                .client();
+        assertThat(late.await(late.lookup(name, Tally.class).count(2))).isEqualTo(2);
+        assertThat(world.map().successorOf(2)).isEqualTo(2);
+
+        world.heal();
+        operator.awaitMap(map -> map.isRetired(2));
+        assertThat(client.await(tally.count(3))).isEqualTo(3);
     }
 
     @Test
