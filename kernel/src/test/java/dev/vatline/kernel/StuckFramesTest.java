@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kernel 2 cannot reach the bank's, and calls that follow one of its calls wait at the gate there. */
 class StuckFramesTest {
@@ -46,6 +47,27 @@ class StuckFramesTest {
     void andBehindACallThatWasRelayedToASilentKernel() {
         long trader = script.vat("trader", 0);
         long bank = script.vat("bank", 1);
+        relayToASilentKernel(trader);
+
+        assertThat(entriesLeftByTrade(trader, bank)).isLessThan(5);
+        assertThat(script.seen).isEmpty();
+        script.rig.clock.runFor(120_000);
+        assertThat(script.seen).containsExactly("first");
+    }
+
+    @Test
+    @ExpectedToFail("a move settles only when all that its source had sent has passed, whichever vat sent it")
+    void aMoveSettlesIfItsVatHadNoPartInThatCall() {
+        long bystander = script.vat("bystander", 0);
+        relayToASilentKernel(script.vat("trader", 0));
+
+        client.await(script.move(bystander, 0, 1));
+        script.rig.clock.runFor(30_000);
+
+        assertThat(script.kernel(0).moves()).isEmpty();
+    }
+
+    private void relayToASilentKernel(long trader) {
         long account = script.vat("account", 1);
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         script.on("use", play -> {
@@ -61,11 +83,6 @@ class StuckFramesTest {
         mover.await(mover.call(Names.host(1), Registry.move(moving, 2)));
         script.rig.network.freeze(1, 2, 120_000);
         script.rig.clock.runFor(5000);
-
-        assertThat(entriesLeftByTrade(trader, bank)).isLessThan(5);
-        assertThat(script.seen).isEmpty();
-        script.rig.clock.runFor(120_000);
-        assertThat(script.seen).containsExactly("first");
     }
 
     private void tradeDuringACut(int bankKernel, int moreTargets) {
