@@ -67,11 +67,14 @@ final class CheckIns {
 
     /**
      * Whether none leads a kernel, and enough of its holders are silent to be most of its voters, as when a loss catches a
-     * replica on its way. However many newcomers answer, they may have no votes yet.
+     * replica on its way. However many newcomers answer, they may have no votes yet. It is the same if all that answer are empty.
      */
     boolean isStuck(ClusterMap.Seat seat) {
         long silent = seat.holders().stream().filter(node -> !isPresent(node)).count();
-        return 2 * silent >= seat.replicas().size()
+        boolean isEmptied = seat.holders().stream()
+                .filter(this::isPresent)
+                .allMatch(node -> folders.isEmptied(node, seat.kernel()));
+        return (2 * silent >= seat.replicas().size() || isEmptied)
                 && nowMillis - ledMillis.getOrDefault(seat.kernel(), startedMillis) > silentAfterMillis;
     }
 

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  */
 final class FolderDoubts {
     /** @param missing those that it has not shown to be there */
-    private record Holdings(List<Integer> kernels, List<Integer> missing) {}
+    private record Holdings(List<Integer> kernels, List<Integer> missing, BitSet filled) {}
 
     private final IntPredicate hasBegun;
     private final Map<Integer, Holdings> byNode = new HashMap<>();
@@ -46,7 +46,13 @@ final class FolderDoubts {
                         : !filled.get(seat.kernel()) && hasBegun.test(seat.kernel()))
                 .map(Seat::kernel)
                 .toList();
-        byNode.put(node, new Holdings(held.stream().map(Seat::kernel).toList(), missing));
+        byNode.put(node, new Holdings(held.stream().map(Seat::kernel).toList(), missing, filled));
+    }
+
+    /** Whether a node has nothing of a kernel that has begun. */
+    boolean isEmptied(int node, int kernel) {
+        Holdings holdings = byNode.get(node);
+        return holdings != null && !holdings.filled.get(kernel) && hasBegun.test(kernel);
     }
 
     boolean isInDoubt(int node, IntPredicate hasLostHistory) {

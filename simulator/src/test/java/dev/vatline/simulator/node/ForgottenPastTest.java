@@ -95,11 +95,15 @@ class ForgottenPastTest {
         SimulatedNode heir = world.leaderOf(KERNEL);
         Image real = heir.saveDisk();
         heir.loseDataFolder();
-        putBack(Map.of());
+        heir.restart();
+        // Any later, it would count as down, and another heir would be chosen.
+        world.run(Duration.ofSeconds(4));
 
         Operator operator = new Operator(world, "east");
         operator.amend(new Amendment.Retire(List.of(retired), ""));
-        world.run(A_WHILE);
+        assertThat(world.runUntil(() -> !world.map().kernel(retired).leaving().isEmpty(), A_WHILE))
+                .as("it sets out")
+                .isFalse();
         assertThat(world.leaderOf(retired).name()).isEqualTo(home.name());
 
         putBack(Map.of(heir, real));

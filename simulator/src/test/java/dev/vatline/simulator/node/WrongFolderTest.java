@@ -3,6 +3,8 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.Plan;
@@ -93,11 +95,14 @@ class WrongFolderTest {
         kernel = 2;
         Seat home = seat();
 
-        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
+        var retire = new Amendment.Retire(List.of(kernel), "west");
+        assertThat(new Operator(world, "east").ask(new AdminRequest.Amend(retire)))
+                .isInstanceOf(isEmpty ? AdminReply.Refused.class : AdminReply.Done.class);
         world.run(A_WHILE);
         assertThat(seat()).isEqualTo(home);
 
         putBack(west, real);
+        new Operator(world, "east").amend(retire);
         new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
     }
 
@@ -138,6 +143,24 @@ class WrongFolderTest {
 
         putBack(targets, real);
         new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
+    }
+
+    /** Its node cannot be stopped first, since the map would stop with it. */
+    @Test
+    void aKernelWhoseOnlyReplicaIsEmptyCanBeAbandonedWhileItsNodeRuns() {
+        start(World.plan().replicas(1), 0);
+        Operator operator = new Operator(world, "east");
+        var abandon = new Amendment.Abandon(List.of(kernel), "");
+        SimulatedNode keeper = world.node("east-0");
+        keeper.crash();
+        keeper.restart();
+        world.run(A_WHILE);
+        assertThat(operator.ask(new AdminRequest.Amend(abandon))).isInstanceOf(AdminReply.Refused.class);
+
+        keeper.loseDataFolder();
+        putBack(List.of(), List.of());
+        operator.amend(abandon);
+        assertThat(operator.status().map().isAbandoned(kernel)).isTrue();
     }
 
     /** Such a node looks just like one with a new disk, so it is used. */
