@@ -193,6 +193,12 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Object> dropped() {
+        Deferred<Object> made = newPromise();
+        return made.promise();
+    }
+
+    @Override
     public void settle(Object value) {
         deferred().resolver().resolve(value);
     }

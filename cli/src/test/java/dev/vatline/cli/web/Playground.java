@@ -75,6 +75,9 @@ interface Playground extends Remote {
     /** A promise that {@link #settle} and {@link #resolver} decide. */
     Promise<Object> held();
 
+    /** A promise whose resolver is let go. */
+    Promise<Object> dropped();
+
     void settle(Object value);
 
     Promise<Resolver<Object>> resolver();

@@ -171,6 +171,21 @@ class WebPortIT {
         });
     }
 
+    /** The first attempt can hear of the failure before the key's shard has, and may then be told to try again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", 'then': [{'method': 'name'}]"})
+    void aKeyWhoseOwnOutcomeIsUnknownEndsItsCallersRetries(String rest) {
+        String body = "{'vat': 'play-0', 'method': 'dropped'%s}".formatted(rest).replace('\'', '"');
+        String answer = "502 ";
+        for (int attempt = 0; attempt < 50 && answer.startsWith("502 "); attempt++) {
+            answer = post(node(attempt % 3), body, body).join();
+        }
+
+        assertThat(answer).matches("410 .*ResolverDropped.*UNKNOWN.*");
+        assertThat(post(node(0), body, body).join()).isEqualTo(answer);
+        assertThat(post(node(0), null, body).join()).matches("502 .*ResolverDropped.*");
+    }
+
     @Test
     void aReferenceInAResultCanBeSentBackToAnyNode() {
         String shown = post(node(0), null, "{\"vat\": \"play-0\", \"method\": \"fresh\"}")

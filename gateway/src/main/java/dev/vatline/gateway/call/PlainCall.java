@@ -214,8 +214,33 @@ public final class PlainCall {
                 call.whenSettled(call.hold(kept), () -> give(reply));
             }
         } catch (Failure failure) {
+            answerFailed(failure);
+        }
+    }
+
+    /**
+     * A 502 asks for another attempt, and one of those would run the call again once its key has expired. So an unknown
+     * outcome gets 410 if it is the key's own, and not that of this attempt alone.
+     */
+    private void answerFailed(Failure failure) {
+        Promise<Boolean> isFinal = failure.certainty() == Certainty.UNKNOWN ? askIfFinal(failure) : null;
+        if (isFinal == null) {
             noteFailureShown();
             call.reply().complete(show(failure));
+            return;
+        }
+        call.whenSettled(isFinal, () -> {
+            noteFailureShown();
+            call.reply().complete(isFinal.succeeded() && isFinal.get() ? show(410, failure) : show(failure));
+        });
+    }
+
+    /** Null if there is no key, or the session has ended. */
+    private @Nullable Promise<Boolean> askIfFinal(Failure failure) {
+        try {
+            return key == null ? null : call.hold(relay.frontDesk().hasEndedUnknown(key, failure.type()));
+        } catch (Failure _) {
+            return null;
         }
     }
 

@@ -64,6 +64,9 @@ public interface Host extends FrontDesk {
     /** At the key's shard. */
     Promise<Boolean> mayHaveHad(KeyedCalls.Key key);
 
+    /** At the key's shard. */
+    Promise<Boolean> keepsUnknown(KeyedCalls.Key key, String failureType);
+
     /** At the key's shard, which knows whether a token with more names made an earlier attempt. */
     Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat);
 

@@ -37,7 +37,18 @@ public record KeyedCalls(Table<Key, First> firsts, TurnScope scope) {
      * @param result of its last call
      * @param start the result of its first call
      */
-    public record First(String fingerprint, Promise<Object> result, Optional<Promise<Object>> start) {}
+    public record First(String fingerprint, Promise<Object> result, Optional<Promise<Object>> start) {
+        /** If the last call did not run, the chain has the certainty of its first. */
+        boolean hasEndedUnknown(String failureType) {
+            return result.failure()
+                    .filter(last -> last.type().equals(failureType))
+                    .flatMap(last -> last.certainty() == Failure.Certainty.NOT_RUN
+                            ? start.flatMap(Promise::failure)
+                            : Optional.of(last))
+                    .filter(failure -> failure.certainty() == Failure.Certainty.UNKNOWN)
+                    .isPresent();
+        }
+    }
 
     /** The key was used before, for another request. */
     static final class KeyReused extends RuntimeException {

@@ -164,6 +164,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Boolean> hasEndedUnknown(String key, String failureType) {
+        return hosts().shardOf(key).keepsUnknown(new KeyedCalls.Key(holder(), key), failureType);
+    }
+
+    @Override
     public void failureShown(String key) {
         hosts().shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
     }

@@ -158,6 +158,13 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Boolean> keepsUnknown(KeyedCalls.Key key, String failureType) {
+        requireHost();
+        KeyedCalls.First first = keyedCalls.get(key);
+        return Promise.of(first != null && first.hasEndedUnknown(failureType));
+    }
+
+    @Override
     public void keyAnswered(KeyedCalls.Key key) {
         KeyedCalls.First first = keyedCalls.get(key);
         if (first != null && !first.result().succeeded() && !failuresShown.containsKey(key)) {

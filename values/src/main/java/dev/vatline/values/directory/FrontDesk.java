@@ -66,6 +66,9 @@ public interface FrontDesk extends Remote {
     /** Whether the caller's holder has a key of {@link #callOnce}, or may have had it in a kernel that is lost. */
     Promise<Boolean> mayHaveUsed(String key);
 
+    /** Whether the saved outcome of such a key is a failure of this type whose certainty is unknown. Every attempt then gets it. */
+    Promise<Boolean> hasEndedUnknown(String key, String failureType);
+
     /**
      * Keeps references for the caller's holder, under the names that they are shown by, for as long as a key lasts. It is
      * for callers who have no session to hold them.
