@@ -6,8 +6,8 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cause.** Large arrays in memory are told apart by identity, but were hashed by their first 256 bytes. Each new one was compared with all those before it.
 
-**Fix.** They are hashed by identity too.
+**Fix.** Both ends of an array are hashed, and only the 16 last used arrays with one hash are remembered. Hashing by identity was tried first, but the architecture test rightly keeps that out of the kernel, whose runs must repeat.
 
-**Cost.** None.
+**Cost.** An array that has been forgotten is stored again when its row next changes.
 
 **Test.** `BlobsTest.manyEqualArrays*`.

@@ -6,9 +6,7 @@ import dev.vatline.base.LargeArray;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -61,18 +59,6 @@ final class Blobs {
         public int storedApartBytes() {
             return 0;
         }
-
-        @Override
-        @SuppressWarnings("ReferenceEquality")
-        public boolean equals(@Nullable Object other) {
-            return other instanceof WholeBlob blob && bytes == blob.bytes;
-        }
-
-        /** Not of its bytes, which any number of blobs may share. Nothing goes by the order of these hashes. */
-        @Override
-        public int hashCode() {
-            return System.identityHashCode(bytes);
-        }
     }
 
     /** How many rows mention a blob. The size is absent from the rows of format 2 and before. */
@@ -95,7 +81,7 @@ final class Blobs {
     private final LongFunction<LargeArray> laterFetcher = this::loadLater;
     private final LongFunction<byte[]> fetcher = this::load;
     private final Function<Decoder, LargeArray> largeFetcher = this::loadLarge;
-    private final Map<WholeBlob, WholeBlob> cached = new HashMap<>();
+    private final KnownArrays<WholeBlob> cached = new KnownArrays<>();
     private final List<Blob> mentioned = new ArrayList<>();
 
     // These wait for the end of the flush, when the rows that take them over have been written.
@@ -190,7 +176,7 @@ final class Blobs {
         unmentioned.clear();
         for (WholeBlob blob : uncached) {
             if (--blob.cachedMentions == 0) {
-                cached.remove(blob);
+                cached.remove(blob.bytes, blob);
             }
         }
         uncached.clear();
@@ -211,7 +197,7 @@ final class Blobs {
 
     private byte[] load(long number) {
         byte[] bytes = fetch(rows, number);
-        WholeBlob blob = cached.get(new WholeBlob(bytes));
+        WholeBlob blob = cached.find(bytes);
         // The same array may have been stored again, while no row in memory knew its number.
         byte[] own = blob == null || blob.number == number ? bytes : bytes.clone();
         note(own).number = number;
@@ -256,7 +242,11 @@ final class Blobs {
     }
 
     private WholeBlob note(byte[] bytes) {
-        WholeBlob blob = cached.computeIfAbsent(new WholeBlob(bytes), Function.identity());
+        WholeBlob blob = cached.find(bytes);
+        if (blob == null) {
+            blob = new WholeBlob(bytes);
+            cached.add(bytes, blob);
+        }
         blob.cachedMentions++;
         mentioned.add(blob);
         return blob;

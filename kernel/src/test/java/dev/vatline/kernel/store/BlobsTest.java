@@ -118,6 +118,27 @@ class BlobsTest {
         assertThat(keys(Space.BLOBS)).hasSize(300_000);
     }
 
+    @Test
+    void manyEqualArraysMoveBetweenRowsAndLeaveNothing() {
+        open(1000);
+        for (int row = 1; row <= 100; row++) {
+            inboxes.add(1, row, List.of(large.clone(), large));
+        }
+        store.flush();
+        for (int row = 1; row <= 100; row++) {
+            events.add(1, row, inboxes.remove(1, row));
+        }
+        store.flush();
+        open(1000);
+
+        for (int row = 1; row <= 100; row++) {
+            assertThat(events.remove(1, row)).containsExactly(large, large);
+        }
+        store.flush();
+        assertThat(keys(Space.BLOBS)).isEmpty();
+        assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
+    }
+
     private List<Key> keys(Space space) {
         List<Key> keys = new ArrayList<>();
         space.forEach(rows, (key, _) -> keys.add(key));
