@@ -112,6 +112,7 @@ public final class Scheduler {
                     vats.post(alarm.vat(), new Mail.Due(alarm.id()));
                 }
             }
+            case BACKLOG -> continuations.setAgain(alarm.vat(), alarm.detail());
             case SESSION -> sessions.expire(alarm.vat(), alarm.detail());
             case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id(), slice);

@@ -189,7 +189,7 @@ public final class Leaving {
                     move.enter(Phase.STOPPED);
                     heldTurns.remove(move.vat);
                     vats.noteBacklog(vats.edit(move.vat), false);
-                    shipping.sendQueueHeads(move);
+                    move.isSendingHeads = true;
                     shipping.sendWaiting(move);
                 }
                 case STOPPED -> shipping.sendWaiting(move);

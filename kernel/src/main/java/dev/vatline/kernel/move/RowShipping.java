@@ -30,6 +30,9 @@ public final class RowShipping {
     /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
     private static final int PUBLISHED_OBJECTS = 8;
 
+    /** These go ahead, since a target finds waiting calls through them if it must discard those. */
+    private static final List<Space> QUEUE_HEADS = List.of(Space.STALLS, Space.PACES);
+
     private final Store store;
     private final Vats vats;
     private final VatRows rows;
@@ -79,15 +82,17 @@ public final class RowShipping {
         flush(move);
     }
 
-    /** Sends ahead the rows through which a target finds waiting calls, in case it must discard those. */
-    void sendQueueHeads(MoveOut move) {
-        rows.walk(move.vat, List.of(Space.STALLS, Space.PACES), new RowWalk(), Long.MAX_VALUE, key -> copy(move, key));
-        flush(move);
-    }
-
     /** Hands over some of what waits for a stopped vat. */
     void sendWaiting(MoveOut move) {
         long bytes = WAITING_PAGES * rows.pageBytes;
+        if (move.isSendingHeads) {
+            move.isSendingHeads = !rows.walk(move.vat, QUEUE_HEADS, move.walk, bytes, key -> copy(move, key));
+            flush(move);
+            if (move.isSendingHeads) {
+                return;
+            }
+            move.walk = new RowWalk();
+        }
         if (move.walk.space == VatRows.WAITING.size()) {
             // Notices and mail go on coming until the cut.
             move.walk.space = VatRows.WAITING.indexOf(Space.NOTICES);

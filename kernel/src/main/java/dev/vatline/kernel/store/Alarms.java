@@ -23,7 +23,9 @@ public final class Alarms {
         /** The detail is a client's cut that need no longer be remembered. */
         PARTING,
         /** The id is a continuation that is due, and has been put in order with the others of its deadline. */
-        TIED
+        TIED,
+        /** The vat has more alarms to set again, from the id in the detail up. Its deadline is zero, so no later alarm rings meanwhile. */
+        BACKLOG
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
 public final class Continuations {
+    private static final int ALARMS_AT_ONCE = 16;
+
     private final Store store;
     private final Vats vats;
     private final Alarms alarms;
@@ -134,7 +136,6 @@ public final class Continuations {
             connections.awaitCut(vat, copy.connection, id);
         } else if (copy == null && old != null) {
             stopWaiting(vat, id, old);
-            dueOnArrival.remove(vat, id);
         }
     }
 
@@ -183,9 +184,19 @@ public final class Continuations {
 
     /** Sets the alarms again that rang too soon, so that they ring by their times, and behind those that rang at the source. */
     public void arrive(long vat) {
-        for (long id : dueOnArrival.minors(vat, 0, Integer.MAX_VALUE)) {
+        alarms.cancel(0, vat);
+        setAgain(vat, 0);
+    }
+
+    /** Sets a page of those alarms. The vat takes turns meanwhile. */
+    public void setAgain(long vat, long fromId) {
+        long[] ids = dueOnArrival.minors(vat, fromId, ALARMS_AT_ONCE);
+        for (long id : ids) {
             dueOnArrival.remove(vat, id);
             setAlarm(vat, id, Objects.requireNonNull(continuations.peek(vat, id)));
+        }
+        if (ids.length == ALARMS_AT_ONCE) {
+            alarms.set(0, new Alarms.Alarm(Alarms.Kind.BACKLOG, vat, vat, ids[ids.length - 1] + 1));
         }
     }
 
@@ -205,6 +216,7 @@ public final class Continuations {
     }
 
     private void stopWaiting(long vat, long id, Continuation continuation) {
+        dueOnArrival.remove(vat, id);
         if (continuation.deadlineMillis != Act.Await.NEVER && Names.maker(vat) == store.kernel()) {
             alarms.withdraw(continuation.deadlineMillis, id);
         } else if (continuation.deadlineMillis != Act.Await.NEVER) {

@@ -51,6 +51,9 @@ public final class MoveOut {
     /** Its first objects, whose new home is published once it runs there. */
     public long[] objects = {};
 
+    /** Whether its vat has stopped, and its walk is still through the heads of the objects' queues. */
+    public boolean isSendingHeads;
+
     public MoveOut(long vat, String name, long id, int target, long promise) {
         this.vat = vat;
         this.name = name;
@@ -81,6 +84,9 @@ public final class MoveOut {
                 out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
         out.flag(isRecorded).names(unpassed).names(objects);
+        if (isSendingHeads) {
+            out.flag(true);
+        }
     }
 
     public static MoveOut read(Decoder in) {
@@ -94,6 +100,7 @@ public final class MoveOut {
         move.isRecorded = in.flag();
         move.unpassed = in.names();
         move.objects = in.remaining() > 0 ? in.names() : move.objects;
+        move.isSendingHeads = in.remaining() > 0 && in.flag();
         return move;
     }
 }
