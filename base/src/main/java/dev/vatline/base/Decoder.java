@@ -187,7 +187,9 @@ public final class Decoder {
         spend(large == null ? 0 : (long) large.sizeBytes() * TEXT_GROWTH);
         byte[] bytes = large == null ? bytes() : large.whole();
         spend(large == null ? (long) bytes.length * TEXT_GROWTH : 0);
-        return new String(bytes, StandardCharsets.UTF_8);
+        String text = new String(bytes, StandardCharsets.UTF_8);
+        // Any number of rows may mention one text that was set aside, and one step may load them all.
+        return large == null ? text : text.intern();
     }
 
     public <T> List<T> list(Function<Decoder, T> reader) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public final class Encoder {
     private static final int KEPT_BYTES = 256 << 10;
 
     private static final int BORROWED_BYTES = 512;
+    private static final int MOST_BYTES_PER_CHAR = 3;
 
     /** In place of an array's length, this or more says that the array has been set aside. */
     static final long SET_ASIDE = 1L << 31;
@@ -34,6 +36,7 @@ public final class Encoder {
     private int leastAsideBytes = Integer.MAX_VALUE;
     private @Nullable ToLongFunction<byte[]> keeper;
     private @Nullable BiConsumer<LargeArray, Encoder> largeKeeper;
+    private @Nullable Function<String, byte[]> textKeeper;
     private Predicate<LargeArray> isSetAside = _ -> false;
 
     public Encoder() {
@@ -55,6 +58,12 @@ public final class Encoder {
     public Encoder settingLargeAside(Predicate<LargeArray> which, BiConsumer<LargeArray, Encoder> keeper) {
         isSetAside = which;
         largeKeeper = keeper;
+        return this;
+    }
+
+    /** From now on, {@link #text} asks for the UTF-8 of a text that may be set aside, so that equal texts can be one array. */
+    public Encoder sharingTexts(Function<String, byte[]> keeper) {
+        textKeeper = keeper;
         return this;
     }
 
@@ -127,7 +136,10 @@ public final class Encoder {
     }
 
     public Encoder text(String text) {
-        return bytes(text.getBytes(StandardCharsets.UTF_8));
+        return bytes(
+                textKeeper != null && text.length() >= leastAsideBytes / MOST_BYTES_PER_CHAR
+                        ? textKeeper.apply(text)
+                        : text.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Bytes with no length before them. */

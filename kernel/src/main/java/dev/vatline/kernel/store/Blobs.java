@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The large arrays inside tables' rows. Each is stored once, under a number, and a row holds only that number. So an
  * answer is not written again when it moves from an inbox to a c-list and an event, or when a count beside it changes.
  *
- * <p>Arrays are told apart by identity and never compared. An equal array that came another way is another blob. One that is
+ * <p>Arrays are told apart by identity and never compared. An equal array that came another way is another blob, but for a text in one batch. One that is
  * larger than a part is a {@link PartedBlob}. A value's blob is never read with its row, since one step can touch any number of
  * rows only to change their counts.
  */
@@ -84,6 +85,9 @@ final class Blobs {
     private final KnownArrays<WholeBlob> cached = new KnownArrays<>();
     private final List<Blob> mentioned = new ArrayList<>();
 
+    /** The long texts that have been written since the last flush. Each call on a failed promise fails with the same ones. */
+    private final Map<String, byte[]> texts = new HashMap<>();
+
     // These wait for the end of the flush, when the rows that take them over have been written.
     private final List<Blob> unmentioned = new ArrayList<>();
     private final List<WholeBlob> uncached = new ArrayList<>();
@@ -97,7 +101,7 @@ final class Blobs {
     Blobs(Rows rows, int partBytes) {
         this.rows = rows;
         this.partBytes = partBytes;
-        encoder = new Encoder(1024).settingLargeAside(_ -> true, this::mentionLarge);
+        encoder = new Encoder(1024).settingLargeAside(_ -> true, this::mentionLarge).sharingTexts(this::utf8);
     }
 
     /** Reads a stored row, and the blobs that it mentions, without a table. */
@@ -180,7 +184,12 @@ final class Blobs {
             }
         }
         uncached.clear();
+        texts.clear();
         lastRead = null;
+    }
+
+    private byte[] utf8(String text) {
+        return texts.computeIfAbsent(text, it -> it.getBytes(StandardCharsets.UTF_8));
     }
 
     private long mention(byte[] bytes) {
