@@ -58,9 +58,18 @@ final class Pruning {
         this.clists = clists;
     }
 
+    static boolean isLong(long[] via) {
+        return via.length > KEPT_NAMES;
+    }
+
+    /** What a list adds to a call's size, for limits and batches. An ordinary one is part of each frame's fixed cost. */
+    static long excessBytes(long[] via) {
+        return (long) Long.BYTES * Math.max(0, via.length - KEPT_NAMES);
+    }
+
     /** Shortens an entry's list as far as is known here, and asks about the rest. */
     void prune(long holder, Entry entry) {
-        if (entry.via.length > KEPT_NAMES) {
+        if (isLong(entry.via)) {
             entry.via = withoutRetired(entry.via);
             ask(holder, entry);
         }

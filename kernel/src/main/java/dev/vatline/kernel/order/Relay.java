@@ -93,6 +93,7 @@ public final class Relay {
         }
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
+        store.noteBytes(Pruning.excessBytes(draft.via));
 
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE

@@ -130,7 +130,7 @@ public final class Sending {
             refuse(vat, result, cut);
             return;
         }
-        Context context = context(actor, through, messages);
+        Context context = context(actor, through, messages, entry.via);
         Call.Tag tag = entry.isUnresolved() ? new Call.Tag(entry.ticket, ++entry.calls) : null;
         Relay.Draft draft = new Relay.Draft(
                 through,
@@ -234,8 +234,8 @@ public final class Sending {
     }
 
     /** A host works for all of its kernel's vats and clients, so it is neither slowed nor cut. Its sends count against whoever asked. */
-    private Context context(Actor actor, Handle through, List<Value> messages) {
-        long sizeBytes = 0;
+    private Context context(Actor actor, Handle through, List<Value> messages, long[] via) {
+        long sizeBytes = Pruning.excessBytes(via);
         for (Value message : messages) {
             sizeBytes += message.sizeBytes()
                     + SettledValues.sizeBytes(

@@ -10,6 +10,7 @@ import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.Freight;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Effects;
@@ -103,6 +104,9 @@ public final class Requests {
         long reach = session.reach(request.acts().size());
         Outcome.Failure breach =
                 Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
+        if (breach == null) {
+            breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.heapBytes());
+        }
         if (breach == null && once != null) {
             breach = check(session, once, request.acts());
         }

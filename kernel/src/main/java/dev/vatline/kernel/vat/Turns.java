@@ -10,6 +10,7 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.Freight;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
@@ -256,7 +257,7 @@ public final class Turns {
             if (vat.timerSeal == null && Turns.savesStep(turn)) {
                 var _ = timerSeal();
             }
-            Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
+            Outcome.Failure breach = breachBy(turn);
             Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
             observer.turnEnded(this, outcome);
             if (breach == null && !turn.isParked()) {
@@ -271,6 +272,11 @@ public final class Turns {
                 observer.turnParked(this, why);
             }
             return new Turn(List.of(), outcome, isParked, turn.resolver());
+        }
+
+        private Outcome.@Nullable Failure breachBy(Turn turn) {
+            Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
+            return breach != null ? breach : Freight.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.heapBytes());
         }
 
         /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */
@@ -303,7 +309,7 @@ public final class Turns {
         }
 
         private boolean approve(Turn held) {
-            boolean isStillLawful = Rules.check(caps, actor, this, held.acts(), held.outcome()) == null;
+            boolean isStillLawful = breachBy(held) == null;
             if (isStillLawful) {
                 whenSaved.run();
             }

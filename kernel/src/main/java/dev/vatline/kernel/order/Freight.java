@@ -1,0 +1,102 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.NameIndex;
+import dev.vatline.wire.Outcome;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Weighs what the kernel adds to the messages of one turn or request, all of which is in memory until its batch ends. Each message
+ * has its own copy of every reference that it leads to, and of the path by which each promise among them, or its target, has settled.
+ */
+public final class Freight {
+    private static final int COPY_BYTES = 100;
+
+    /** The copy of an unresolved promise also has a ticket, and a frame that watches it. */
+    private static final int WATCHED_COPY_BYTES = 600;
+
+    /** A path is in a frame and in the log's record of that frame. */
+    private static final int PATH_COPIES = 2;
+
+    private final CLists clists;
+    private final Pruning pruning;
+    private final long holder;
+    private final long mostBytes;
+    private @Nullable Map<Long, Integer> longPathBytes;
+    private long bytes;
+
+    private Freight(Protocol protocol, long holder, long mostBytes) {
+        clists = protocol.clists;
+        pruning = protocol.pruning;
+        this.holder = holder;
+        this.mostBytes = mostBytes;
+    }
+
+    /** Shortens the long paths that lawful acts would send. Returns a failure if the acts are too heavy all the same. */
+    public static Outcome.@Nullable Failure check(
+            Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
+        Freight freight = new Freight(protocol, holder, mostBytes);
+        for (int i = 0; i < acts.size() && freight.bytes <= mostBytes; i++) {
+            switch (acts.get(i)) {
+                case Act.Send send -> {
+                    freight.addPath(send.target());
+                    freight.addCopies(send.message().references());
+                }
+                case Act.Resolve resolve -> freight.addCopies(resolve.outcome().references());
+                case Act.Answer answer -> freight.addCopies(answer.outcome().references());
+                default -> {}
+            }
+        }
+        freight.addCopies(outcome.references());
+        return freight.bytes > mostBytes
+                ? Errors.overLimit("the memory in bytes for the references that are sent", freight.bytes, mostBytes)
+                : null;
+    }
+
+    private void addCopies(long[] references) {
+        if (references.length > 0) {
+            NameIndex seen = new NameIndex();
+            Deque<long[]> pending = new ArrayDeque<>(1);
+            for (long[] names = references; names != null && bytes <= mostBytes; names = pending.poll()) {
+                for (long name : names) {
+                    if (!seen.contains(name)) {
+                        seen.add(name);
+                        addCopy(name, pending);
+                    }
+                }
+            }
+        }
+    }
+
+    private void addCopy(long name, Deque<long[]> pending) {
+        Outcome outcome = Names.isPromise(name) ? clists.outcome(holder, name) : null;
+        bytes += Names.isPromise(name) && outcome == null ? WATCHED_COPY_BYTES : COPY_BYTES;
+        if (outcome != null) {
+            addPath(name);
+            pending.add(outcome.references());
+        }
+    }
+
+    /** A path was last pruned as its promise settled, when none of its places had retired yet. */
+    private void addPath(long name) {
+        Entry entry = Names.isPromise(name) ? clists.peek(holder, name) : null;
+        if (entry != null && Pruning.isLong(entry.via)) {
+            longPathBytes = longPathBytes == null ? new HashMap<>() : longPathBytes;
+            bytes += (long) PATH_COPIES * longPathBytes.computeIfAbsent(name, this::prune);
+        }
+    }
+
+    private int prune(long promise) {
+        Entry entry = clists.use(holder, promise);
+        pruning.prune(holder, entry);
+        return new Encoder().names(entry.via).size();
+    }
+}
