@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +30,13 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
     private static final int EXIT_CRASHED = 70;
 
-    /** At least half of one of G1's regions, so that letting it go frees a whole one. */
-    private static final int RESERVE_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 512 << 10, 16 << 20);
+    /** From a heap of 256 MiB up, at least half of one of a node's regions of 4 MiB, so that letting it go frees a whole one. */
+    private static final int RESERVE_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 128, 512 << 10, 16 << 20);
 
     private static final long LAST_WORDS_NANOS = 3 * PeerPolicy.TICK_NANOS;
+
+    /** Each allocation in a full heap can take several collections, and no supervisor restarts a process that is still there. */
+    private static final long MOST_ENDING_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A deployed turn can allocate this much at most: an eighth to read its object, and an eighth to run. */
     private static final long GUILTY_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -42,16 +48,19 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
     private final Thread starter = Thread.currentThread();
     private final Runtime process = Runtime.getRuntime();
+    private final Thread ender = Thread.ofPlatform().name("vatline-exit").daemon().unstarted(this::haltInTime);
 
     @SuppressWarnings("UnusedVariable") // It is let go to make room for the last words.
     private volatile byte @Nullable [] reserve = new byte[RESERVE_BYTES];
 
+    private volatile boolean isEnding;
     private volatile RunningTurns running = new RunningTurns(null);
     private volatile Culprits culprits = new Culprits();
 
     public LastResort() {
         // This writes nothing. Linking these calls when the heap is full would fail.
-        say(isHeapFull(new Error()) ? heapIsFull : nothing);
+        say(isOwn(ender) && isHeapFull(new Error()) ? heapIsFull : nothing);
+        ender.start();
     }
 
     /** Starts to watch the turns of a node that has locked this data folder. */
@@ -75,7 +84,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
 
     /** On the thread of a kernel that threw what it never should. Its next leader would do the same. */
     public void kernelThrew(Throwable bug) {
-        blame(Thread.currentThread(), bug);
+        blame(Thread.currentThread(), bug).forEach(LastResort::report);
     }
 
     /** What to run when the process is told to exit, which a class-path turn can do too. */
@@ -106,38 +115,66 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         }
         try {
             reserve = null;
+            isEnding = true;
+            LockSupport.unpark(ender);
             say(isHeapFull(failure) ? heapIsFull : nothing);
+            Map<RunningTurn, Charge> accusations = Map.of();
             try {
-                LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
+                accusations = blame(thread, failure);
             } finally {
-                if (blame(thread, failure)) {
-                    LockSupport.parkNanos(LAST_WORDS_NANOS);
-                }
+                sayLastWords(thread, failure, accusations);
             }
         } finally {
             process.halt(EXIT_CRASHED);
         }
     }
 
-    /** Returns whether there is a turn to tell of. A full heap strikes whoever allocates next. */
-    private boolean blame(Thread thread, Throwable failure) {
-        boolean isAnyAccused = false;
+    private static void sayLastWords(Thread thread, Throwable failure, Map<RunningTurn, Charge> accusations) {
+        try {
+            LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
+            accusations.forEach(LastResort::report);
+        } finally {
+            if (!accusations.isEmpty()) {
+                LockSupport.parkNanos(LAST_WORDS_NANOS);
+            }
+        }
+    }
+
+    private static void report(RunningTurn turn, Charge charge) {
+        LOG.error("That was during {}. The next leader will {} it", turn, charge.isProven() ? "park" : "try");
+    }
+
+    /** Allocates nothing. */
+    private void haltInTime() {
+        long sinceNanos;
+        do {
+            LockSupport.park();
+            sinceNanos = System.nanoTime();
+        } while (!isEnding);
+        while (System.nanoTime() - sinceNanos < MOST_ENDING_NANOS) {
+            LockSupport.parkNanos(LAST_WORDS_NANOS);
+        }
+        process.halt(EXIT_CRASHED);
+    }
+
+    /** Returns the turns that it has accused. A full heap strikes whoever allocates next. */
+    private Map<RunningTurn, Charge> blame(Thread thread, Throwable failure) {
+        Map<RunningTurn, Charge> accusations = new LinkedHashMap<>();
         for (RunningTurn turn : running.all()) {
             boolean hasFilledHeap = isHeapFull(failure) && turn.mayHaveKeptBytes() > GUILTY_BYTES;
             if (hasFilledHeap || turn.thread().equals(thread)) {
                 Charge charge = hasFilledHeap ? Charge.FILLED_HEAP : turn.chargeOnFailure();
                 culprits.accuse(turn, charge);
-                LOG.error("That was during {}. The next leader will {} it", turn, charge.isProven() ? "park" : "try");
-                isAnyAccused = true;
+                accusations.put(turn, charge);
             }
         }
-        return isAnyAccused;
+        return accusations;
     }
 
     /** An error on a thread that a class-path program started is only logged. This never throws. */
     private boolean isSurvivable(Thread thread, Throwable failure) {
         try {
-            if (thread.equals(starter) || thread.getName().startsWith("vatline-")) {
+            if (isOwn(thread)) {
                 return false;
             }
             LOG.error("{}, which is no thread of the node's, ended with an error", thread.getName(), failure);
@@ -145,6 +182,10 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         } catch (Throwable noRoom) {
             return false;
         }
+    }
+
+    private boolean isOwn(Thread thread) {
+        return thread.equals(starter) || thread.getName().startsWith("vatline-");
     }
 
     private static boolean isHeapFull(Throwable failure) {

@@ -20,17 +20,20 @@ class LastResortTest {
         }
     }
 
+    /** Nobody reads its log, so its last words never end. Nor do they where each allocation takes several collections. */
+    static final class Unheard {
+        public static void main(String[] arguments) throws InterruptedException {
+            Thread.setDefaultUncaughtExceptionHandler(new LastResort());
+            Thread.ofPlatform().daemon().start(() -> System.err.print("x".repeat(2 << 20))).join(1000);
+            throw new OutOfMemoryError();
+        }
+    }
+
     @Test
     @Timeout(120)
     void aProcessWhoseHeapStaysFullSaysSoAndExits(@TempDir Path folder) throws Exception {
         Path log = folder.resolve("log");
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx16m",
-                        "-XX:+UseSerialGC",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Hoarder.class.getName())
+        Process process = java(Hoarder.class)
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
@@ -40,5 +43,26 @@ class LastResortTest {
         } finally {
             process.destroyForcibly();
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void oneThatCannotFinishItsLastWordsExitsAllTheSame() throws Exception {
+        Process process = java(Unheard.class).start();
+        try {
+            assertThat(process.waitFor()).isEqualTo(70);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private static ProcessBuilder java(Class<?> main) {
+        return new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx16m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName());
     }
 }
