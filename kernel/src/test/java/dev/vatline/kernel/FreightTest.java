@@ -10,7 +10,6 @@ import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
-
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +46,8 @@ class FreightTest {
         script.on("promises", play -> {
             List<Act.MakePromise> made =
                     IntStream.range(0, 100).mapToObj(_ -> play.makePromise()).toList();
-            long[] resolvers = made.stream().mapToLong(Act.MakePromise::resolver).toArray();
+            long[] resolvers =
+                    made.stream().mapToLong(Act.MakePromise::resolver).toArray();
             play.act(new Act.Save(play.self(), value("", resolvers)));
             list(play, made.stream().mapToLong(Act.MakePromise::promise));
         });
@@ -104,8 +104,11 @@ class FreightTest {
                     .toArray();
             play.act(new Act.Save(play.self(), value("", results)));
         });
-        script.on("read", play -> Arrays.stream(Objects.requireNonNull(play.delivery.state()).references())
-                .forEach(result -> read.add((Outcome.Failure) play.delivery.outcome(result))));
+        script.on(
+                "read",
+                play -> Arrays.stream(
+                                Objects.requireNonNull(play.delivery.state()).references())
+                        .forEach(result -> read.add((Outcome.Failure) play.delivery.outcome(result))));
         client.ask(ann, "keep", client.call(bob, value("fail")));
         script.settle();
         MemoryRows rows = script.rig.machines.get(1).rows;
@@ -118,8 +121,9 @@ class FreightTest {
         client.ask(ann, "read");
 
         assertThat(read).hasSize(2000).containsOnly(failure.asNotRun());
-        assertThat(read).allMatch(it -> System.identityHashCode(it.details())
-                == System.identityHashCode(read.getFirst().details()));
+        assertThat(read)
+                .allMatch(it -> System.identityHashCode(it.details())
+                        == System.identityHashCode(read.getFirst().details()));
     }
 
     /** Ann is left with a promise for Bob that has come through 400 others, each of which the finder held meanwhile. */
@@ -128,16 +132,21 @@ class FreightTest {
             List<Act.MakePromise> made =
                     IntStream.range(0, 400).mapToObj(_ -> play.makePromise()).toList();
             for (int i = 0; i < made.size() - 1; i++) {
-                play.act(new Act.Resolve(made.get(i).resolver(), new Outcome.Reference(made.get(i + 1).promise())));
+                play.act(new Act.Resolve(
+                        made.get(i).resolver(),
+                        new Outcome.Reference(made.get(i + 1).promise())));
             }
             LongStream held = made.stream().mapToLong(Act.MakePromise::promise);
-            long[] all = LongStream.concat(LongStream.of(made.getLast().resolver()), held).toArray();
+            long[] all = LongStream.concat(LongStream.of(made.getLast().resolver()), held)
+                    .toArray();
             play.act(new Act.Save(play.self(), value("", all)));
             play.returns(made.getFirst().promise());
         });
         script.on("found", play -> play.act(new Act.Resolve(kept(play), new Outcome.Reference(play.argument(0)))));
         script.on("helper", play -> play.returns(play.makeObject()));
-        script.on("ask", play -> play.act(new Act.Save(play.self(), value("", play.call(play.argument(0), value("find"))))));
+        script.on(
+                "ask",
+                play -> play.act(new Act.Save(play.self(), value("", play.call(play.argument(0), value("find"))))));
         long helper = client.ask(finder, "helper").references()[0];
         client.ask(ann, "ask", helper);
         script.settle();

@@ -30,10 +30,12 @@ class ManyQueuesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theSourceSendsTheirQueuesAPageAtATime(boolean crashes) {
-        script.on("set", play -> IntStream.range(0, OBJECTS).forEach(number -> {
-            long id = play.delivery.fresh(Names.Kind.RECORD);
-            play.act(new Act.Await(id, play.makeObject(), value("ring " + number), new long[0], 1, 1));
-        }));
+        script.on(
+                "set",
+                play -> IntStream.range(0, OBJECTS).forEach(number -> {
+                    long id = play.delivery.fresh(Names.Kind.RECORD);
+                    play.act(new Act.Await(id, play.makeObject(), value("ring " + number), new long[0], 1, 1));
+                }));
         script.on("ring", Play::parks);
         script.client.ask(ann, "set");
         script.settle();
@@ -54,7 +56,8 @@ class ManyQueuesTest {
         script.settle();
 
         assertThat(mostBytes).isLessThan(10 * OBJECTS);
-        assertThat(fired.stream().sorted().toList()).isEqualTo(IntStream.range(0, OBJECTS).boxed().toList());
+        assertThat(fired.stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, OBJECTS).boxed().toList());
         script.client.await(script.move(ann, 2, 1));
         script.finish();
     }

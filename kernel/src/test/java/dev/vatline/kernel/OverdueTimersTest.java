@@ -36,8 +36,8 @@ class OverdueTimersTest {
         script.client.ask(ann, "set");
         script.rig.clock.runFor(2 * TIMERS);
         long moved = script.move(ann, 1, 2);
-        script.rig.clock.runUntil("it had been cut", () -> script.kernel(1).moves().stream()
-                .anyMatch(VatMove::hasMoved));
+        script.rig.clock.runUntil(
+                "it had been cut", () -> script.kernel(1).moves().stream().anyMatch(VatMove::hasMoved));
         long[] before = {target.rows.writes()};
         long[] most = {0};
         script.rig.clock.runUntil("the target had arrived", () -> {

@@ -105,7 +105,7 @@ public final class Requests {
         Outcome.Failure breach =
                 Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {
-            breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.heapBytes());
+            breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
         }
         if (breach == null && once != null) {
             breach = check(session, once, request.acts());

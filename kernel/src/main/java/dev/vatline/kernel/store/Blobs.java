@@ -101,7 +101,9 @@ final class Blobs {
     Blobs(Rows rows, int partBytes) {
         this.rows = rows;
         this.partBytes = partBytes;
-        encoder = new Encoder(1024).settingLargeAside(_ -> true, this::mentionLarge).sharingTexts(this::utf8);
+        encoder = new Encoder(1024)
+                .settingLargeAside(_ -> true, this::mentionLarge)
+                .sharingTexts(this::utf8);
     }
 
     /** Reads a stored row, and the blobs that it mentions, without a table. */

@@ -276,7 +276,9 @@ public final class Turns {
 
         private Outcome.@Nullable Failure breachBy(Turn turn) {
             Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
-            return breach != null ? breach : Freight.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.heapBytes());
+            return breach != null
+                    ? breach
+                    : Freight.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
         }
 
         /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */

@@ -48,7 +48,8 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
     private final FileOutputStream log = new FileOutputStream(FileDescriptor.err);
     private final Thread starter = Thread.currentThread();
     private final Runtime process = Runtime.getRuntime();
-    private final Thread ender = Thread.ofPlatform().name("vatline-exit").daemon().unstarted(this::haltInTime);
+    private final Thread ender =
+            Thread.ofPlatform().name("vatline-exit").daemon().unstarted(this::haltInTime);
 
     @SuppressWarnings("UnusedVariable") // It is let go to make room for the last words.
     private volatile byte @Nullable [] reserve = new byte[RESERVE_BYTES];

@@ -24,7 +24,10 @@ class LastResortTest {
     static final class Unheard {
         public static void main(String[] arguments) throws InterruptedException {
             Thread.setDefaultUncaughtExceptionHandler(new LastResort());
-            Thread.ofPlatform().daemon().start(() -> System.err.print("x".repeat(2 << 20))).join(1000);
+            Thread.ofPlatform()
+                    .daemon()
+                    .start(() -> System.err.print("x".repeat(2 << 20)))
+                    .join(1000);
             throw new OutOfMemoryError();
         }
     }
