@@ -10,6 +10,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** One more pass over a long list at each place. Places are looked up no more often than on one kernel.
 
-**Left.** Once the caller's watch falls behind such a loop, each round sends a probe for cycles along the rest of the path, so the cost is quadratic.
+Such a loop also [sent too many probes](bug-probes-trailed-a-loop.md).
 
 **Test.** `LongPathsTest.andOneThatGoesRoundManyKernels`.

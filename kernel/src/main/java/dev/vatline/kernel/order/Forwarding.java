@@ -110,6 +110,7 @@ public final class Forwarding {
 
     void watch(Frame.Watch watch, Place place) {
         place.count += watch.holds() ? 1 : 0;
+        place.wasSearched |= !watch.holds() && !place.isResolved();
         if (isAwaitedBy(watch.target(), place, watch.watcher())) {
             places.settle(watch.target(), Errors.cycle());
             return;

@@ -77,6 +77,9 @@ final class Place {
     /** How many kernels had been abandoned when it was made, or zero if one of those losses may have touched its counts. */
     int losses;
 
+    /** Whether a watch that may have been on its way round a cycle has come here before the resolution. */
+    boolean wasSearched;
+
     Place(boolean isHidden, Lineage lineage, int losses) {
         this.losses = losses;
         this.isHidden = isHidden;
@@ -120,14 +123,18 @@ final class Place {
                 .number(heldBytes)
                 .number(convoy)
                 .optional(halt, Halt::write);
-        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0) {
+        boolean writesLosses = losses > 0 || wasSearched;
+        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || writesLosses) {
             out.name(cancelledTicket).number(tailCalls);
         }
-        if (forwarders > 0 || losses > 0) {
+        if (forwarders > 0 || writesLosses) {
             out.number(forwarders);
         }
-        if (losses > 0) {
+        if (writesLosses) {
             out.number(losses);
+        }
+        if (wasSearched) {
+            out.flag(true);
         }
     }
 
@@ -152,6 +159,7 @@ final class Place {
         }
         place.forwarders = in.remaining() > 0 ? in.amount() : 0;
         place.losses = in.remaining() > 0 ? in.count() : 0;
+        place.wasSearched = in.remaining() > 0 && in.flag();
         return place;
     }
 }

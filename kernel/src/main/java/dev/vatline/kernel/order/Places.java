@@ -175,6 +175,8 @@ public final class Places {
     /**
      * As {@link #resolve}, to something that a program chose, which may lead back here. A watch that goes round a cycle
      * breaks it, so if the place has none to send on, one goes that answers to nobody.
+     *
+     * <p>No cycle leads only to younger promises, so such a step need not start that search. It must take up one that came too soon.
      */
     void decide(long promise, Resolution resolution, boolean ran) {
         if (!ran && promise != Names.NONE && (peek(promise) == null || isResolved(promise))) {
@@ -182,9 +184,11 @@ public final class Places {
             return;
         }
         resolve(promise, resolution, ran);
-        Place place = resolution instanceof Resolution.Onward ? edit(promise) : null;
-        if (place != null) {
-            probe(place);
+        if (resolution instanceof Resolution.Onward onward) {
+            Place place = edit(promise);
+            if (place != null && (place.wasSearched || !onward.isYounger())) {
+                probe(place);
+            }
         }
     }
 

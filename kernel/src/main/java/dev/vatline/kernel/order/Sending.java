@@ -185,8 +185,14 @@ public final class Sending {
 
     /** Uses a resolver. Its promise forks the outcome, so what is sent on it follows what the vat has sent on that. */
     public void resolve(long vat, long resolver, Outcome outcome) {
+        resolve(vat, resolver, outcome, false);
+    }
+
+    /** The same. {@code isYounger} says that the outcome is a promise that was made after the resolver's. */
+    public void resolve(long vat, long resolver, Outcome outcome, boolean isYounger) {
         Packing.Known known = packing.follow(vat, outcome);
-        Resolution onward = packing.onward(vat, known);
+        Resolution.Onward forked = packing.onward(vat, known);
+        Resolution onward = forked != null && isYounger ? forked.asYounger() : forked;
         Envelope envelope = handles.post(clists.use(vat, resolver).handle, Handles.Order.FENCED);
         envelope.fill(new Frame.Resolve(
                 resolver, onward != null ? onward : packing.answer(vat, known, Carrier.of(envelope))));

@@ -112,8 +112,8 @@ public final class Effects {
                 default -> {}
             }
         }
-        boolean hasTailCall =
-                !messages.isEmpty() && send(actor, messages, new Uses(acts, outcome, reply != null), reply, returned);
+        boolean hasTailCall = !messages.isEmpty()
+                && send(actor, messages, new Uses(acts, outcome, reply != null), new MadeNames(acts), reply, returned);
         for (Act act : acts) {
             if (act instanceof Act.OfVat ofVat) {
                 save(actor, ofVat);
@@ -123,7 +123,8 @@ public final class Effects {
     }
 
     /** Sends in order. Sends that follow each other, each on a result that has no other use, go as one chain. */
-    private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply, Returned returned) {
+    private boolean send(
+            Actor actor, List<Act> messages, Uses uses, MadeNames made, @Nullable Reply reply, Returned returned) {
         boolean hasTailCall = false;
         int lastSend = messages.size() - 1;
         while (lastSend > 0 && !(messages.get(lastSend) instanceof Act.Send)) {
@@ -131,7 +132,7 @@ public final class Effects {
         }
         for (int i = 0; i < messages.size(); i++) {
             if (!(messages.get(i) instanceof Act.Send first)) {
-                applyBetweenSends(actor, messages.get(i));
+                applyBetweenSends(actor, messages.get(i), made);
                 continue;
             }
             Act.Send last = first;
@@ -159,9 +160,10 @@ public final class Effects {
         return hasTailCall;
     }
 
-    private void applyBetweenSends(Actor actor, Act act) {
+    private void applyBetweenSends(Actor actor, Act act, MadeNames made) {
         switch (act) {
-            case Act.Resolve(long resolver, Outcome outcome) -> sending.resolve(actor.vat(), resolver, outcome);
+            case Act.Resolve(long resolver, Outcome outcome) ->
+                sending.resolve(actor.vat(), resolver, outcome, made.isYounger(outcome, resolver));
             case Act.AwaitRoom(long reference, long promise) -> sending.awaitRoom(actor, reference, promise);
             case Act.Renew(long reference) -> sending.renew(actor.vat(), reference);
             default -> throw new IllegalArgumentException(act + " has no place among sends");
