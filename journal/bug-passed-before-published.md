@@ -9,5 +9,6 @@ Found by: an independent tester (a model), on real nodes.
 **Fix.** The second gets a label that is derived from the first, and `publish` takes over all of those. Refusing the `publish` would have stopped programs that run today.
 
 **Cost.** Each process that passes the object first leaves one more labelled object in the session, for as long as that lasts. The references are not equal. Publishing first avoids both.
+A label of nearly 4,096 characters leaves no room to derive one, so there the second object still ends with its process. At first the whole `publish` was refused.
 
-**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*`.
+**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*` and `theLongestLabel*`.

@@ -258,6 +258,7 @@ final class Binder {
             case Draft.Offer offer -> {
                 if (offer.label() != null) {
                     acts.add(new Act.Publish(offer.label(), offer.object().claim.kernelName));
+                    exports.noteLabelled(offer.label(), Objects.requireNonNull(offer.object().export));
                 }
             }
         }

@@ -19,6 +19,12 @@ final class ExportedObject {
     /** Its name in the kernel, or none. The loop owns it. */
     long kernelName;
 
+    /**
+     * The name by which every process knows it, or none until a request has labelled it. The loop owns it, so a request does
+     * not see a {@code publish} that came after it.
+     */
+    long lastingName;
+
     private WeakReference<@Nullable Held> handle = new WeakReference<>(null);
     private volatile @Nullable Held published;
 

@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -7,11 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the client's own objects: by identity, by alias, by the kernel's name and by label. Any thread can use it. */
 final class ExportedObjects {
     private static final String DERIVED = "\0";
+    private static final Pattern DERIVED_LABEL = Pattern.compile("(.*)" + DERIVED + "[0-9]+", Pattern.DOTALL);
 
     private final Holdings holdings;
     private final IdentityHashMap<Object, ExportedObject> byIdentity = new IdentityHashMap<>();
@@ -78,7 +82,8 @@ final class ExportedObjects {
             others.put(next, other);
             next = label + DERIVED + others.size();
         }
-        if (handle != null) {
+        // The kernel would refuse too long a label, and the object's own with it.
+        if (handle != null && next.length() <= Limits.KEY_BYTES) {
             others.put(next, label(next, handle));
         }
         return others;
@@ -102,6 +107,13 @@ final class ExportedObjects {
             name(export, kernelName);
         }
         byLabel.put(label, export);
+        noteLabelled(label, export);
+    }
+
+    /** An object with a derived label stands for the one with the label itself. That is inherited first, since labels come in order. */
+    synchronized void noteLabelled(String label, ExportedObject export) {
+        Matcher derived = DERIVED_LABEL.matcher(label);
+        export.lastingName = (derived.matches() ? byLabel.getOrDefault(derived.group(1), export) : export).kernelName;
     }
 
     synchronized void name(ExportedObject export, long kernelName) {

@@ -97,11 +97,12 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
             sum += Fingerprint.term(place, HOST);
-        } else if (held.export == null ? held.isOwn : !held.export.isPublished()) {
+        } else if (held.export == null ? held.isOwn : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identities.of(held));
         } else {
-            mentions.add(new Fingerprint.Mention(place, held.claim.kernelName));
+            long name = held.export == null ? held.claim.kernelName : held.export.lastingName;
+            mentions.add(new Fingerprint.Mention(place, name));
         }
     }
 }

@@ -1,11 +1,13 @@
 package dev.vatline.simulator.client;
 
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminRequest.Decide;
@@ -17,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls on a client's own objects, across its restarts and an operator's retries. */
 class OwnObjectsTest extends ClientTestBase {
@@ -66,6 +70,61 @@ class OwnObjectsTest extends ClientTestBase {
 
         assertThat(waiting.stream().map(result -> other.await(result, Duration.ofMinutes(1))))
                 .containsExactly(7L, 7L, 7L);
+    }
+
+    @Test
+    void theLongestLabelIsTakenOverThoughNoneCanBeDerivedFromIt() {
+        String label = "x".repeat(Limits.KEY_BYTES);
+        Desk desk = desk(other, "desk", WEST);
+        Client first = process.client();
+        first.await(first.lookup("desk", Desk.class).listen(first.publish(label, Desk.Listener.class, Promise::of)));
+        Client second = process.restart();
+        Desk.Listener listener = Promise::of;
+        second.await(desk(second, "another", WEST).listen(listener));
+
+        second.publish(label, Desk.Listener.class, listener);
+
+        assertThat(other.await(desk.announce(7), Duration.ofMinutes(1))).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKeyKnowsItInEveryProcessThatRunsTheSameCode(boolean isPublishedLast) {
+        desk(other, "desk", WEST);
+        for (int run = 0; run < 3; run++) {
+            Client client = process.restart();
+            Desk desk = client.await(client.lookup("desk", Desk.class));
+            Desk.Listener listener = Promise::of;
+            Desk.Listener exported = client.export(Desk.Listener.class, listener);
+            if (!isPublishedLast) {
+                client.publish("ear", Desk.Listener.class, listener);
+            }
+            Promise<Integer> noted = client.once("key", () -> {
+                var _ = desk.listen(exported);
+                return desk.note(1);
+            });
+            client.publish("ear", Desk.Listener.class, listener);
+
+            assertThat(client.await(noted)).isOne();
+            client.awaitSaved();
+        }
+    }
+
+    @Test
+    void aKeyStillTellsPublishedObjectsApart() {
+        desk(other, "desk", WEST);
+        for (int run = 0; run < 2; run++) {
+            Client client = process.restart();
+            Desk desk = client.await(client.lookup("desk", Desk.class));
+            Desk.Listener listener = Promise::of;
+            Desk.Listener left = client.export(Desk.Listener.class, listener);
+            client.publish("ear", Desk.Listener.class, listener);
+            Desk.Listener right = client.publish("ear0", Desk.Listener.class, number -> Promise.of(-number));
+
+            client.await(client.once("key", () -> desk.listen(left)));
+
+            assertFails(() -> client.await(client.once("key", () -> desk.listen(right))), NOT_RUN, "KeyReused");
+        }
     }
 
     @Test
