@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotency key belongs to one request. */
 class OnceTest extends ClientTestBase {
@@ -281,6 +282,36 @@ class OnceTest extends ClientTestBase {
         code.resolver().reject(new IllegalStateException("no code"));
 
         assertFails(() -> client.await(retry), Failure.Certainty.UNKNOWN, "IllegalStateException");
+    }
+
+    @Test
+    @ExpectedToFail("the two requests cannot be compared until the promise that the first one passed has settled")
+    void aRetryIsAnsweredThoughTheDeadProcessNeverHadItsPromiseDecided() {
+        operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
+        Promise<Long> code = find("ann").pending();
+        client.await(client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code)));
+        client = process.restart();
+
+        Promise<Long> next = find("bob").pending();
+        Promise<Integer> retry =
+                client.once("key", () -> client.lookup("payer", Paying.class).pay(100, next));
+        client.await(find("bob").decide(7));
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(retry.isSettled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("the directory is never told that a session has expired, so its name counts against its holder for ever")
+    void anExpiredSessionsNameIsFree() {
+        client.awaitSaved();
+        client.close();
+        world.skip(Duration.ofDays(8));
+
+        Client next = world.clientProcess("next", "west", options -> options.named("feed"))
+                .client();
+
+        assertThat(next.kernel()).isBetween(WEST, SOUTH - 1);
     }
 
     private Promise<Integer> pay(long cents, Desk.Listener listener) {
