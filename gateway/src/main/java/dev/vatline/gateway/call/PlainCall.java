@@ -140,7 +140,7 @@ public final class PlainCall {
             FrontDesk.Keyed results = keyed.get();
             results.unheld()
                     .ifPresentOrElse(
-                            unheld -> call.whenSettled(results.last(), () -> Unfolding.run(() -> answer(unheld))),
+                            unheld -> whenKept(results.last(), () -> Unfolding.run(() -> answer(unheld))),
                             () -> answer(new Chain(results.first().orElse(null), results.last())));
         } else if (key != null && failure.type().equals("TooLarge")) {
             Promise<Boolean> isUsed = call.hold(relay.frontDesk().mayHaveUsed(key));
@@ -211,7 +211,7 @@ public final class PlainCall {
             if (kept == null) {
                 give(reply);
             } else {
-                call.whenSettled(call.hold(kept), () -> give(reply));
+                whenKept(call.hold(kept), () -> give(reply));
             }
         } catch (Failure failure) {
             answerFailed(failure);
@@ -242,6 +242,20 @@ public final class PlainCall {
         } catch (Failure _) {
             return null;
         }
+    }
+
+    /** A result is given only if its references can be sent back. */
+    private void whenKept(Promise<?> kept, Runnable answer) {
+        call.whenSettled(
+                kept,
+                () -> kept.failure().ifPresentOrElse(failure -> call.reply().complete(showUnkept(failure)), answer));
+    }
+
+    /** Another attempt would not help with what is too large. */
+    static HttpReply showUnkept(Failure cause) {
+        String why = "the call has run, but the references in its result could not be kept: " + cause.message();
+        Failure failure = new Failure(Certainty.UNKNOWN, cause.type(), why, cause.origin());
+        return Set.of("TooLarge", "ValueTooLarge").contains(cause.type()) ? show(410, failure) : show(failure);
     }
 
     private void noteFailureShown() {

@@ -9,6 +9,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlainCallTest {
+    @ParameterizedTest
+    @CsvSource({"Abandoned, 502", "ConnectionCut, 502", "TooLarge, 410", "ValueTooLarge, 410"})
+    void aCallWhoseReferencesCouldNotBeKeptIsNotSaidNotToHaveRun(String type, int status) {
+        var reply = (HttpReply.Content) PlainCall.showUnkept(new Failure(Certainty.NOT_RUN, type, "", "kernel"));
+
+        assertThat(reply.status()).isEqualTo(status);
+        assertThat(reply.body()).asString().contains("UNKNOWN", "the call has run");
+    }
+
     /** The host that took the request has run, so whatever stops it from reaching the key's shard comes as thrown. */
     @ParameterizedTest
     @CsvSource({

@@ -27,6 +27,9 @@ import java.util.function.Function;
 abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     private static final int MOST_VATS_LISTED = 1000;
 
+    /** Each takes up to three of the acts that one turn may have. */
+    private static final int MOST_KEPT_IN_A_TURN = 10_000;
+
     private interface AuditStep<T> {
         Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
     }
@@ -114,12 +117,17 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     final List<Promise<Void>> keepAtShards(String holder, Map<String, Remote> references) {
         Map<Host, Map<String, Remote>> byShard = new LinkedHashMap<>();
+        List<Promise<Void>> parts = new ArrayList<>();
         references.forEach((name, reference) -> {
             Refusals.checkName("reference", name);
-            byShard.computeIfAbsent(hosts().shardOf(name), _ -> new LinkedHashMap<>())
-                    .put(name, reference);
+            Host shard = hosts().shardOf(name);
+            Map<String, Remote> part = byShard.computeIfAbsent(shard, _ -> new LinkedHashMap<>());
+            part.put(name, reference);
+            if (part.size() == MOST_KEPT_IN_A_TURN) {
+                parts.add(shard.keepShownOfShard(holder, part));
+                byShard.remove(shard);
+            }
         });
-        List<Promise<Void>> parts = new ArrayList<>();
         byShard.forEach((shard, part) -> parts.add(shard.keepShownOfShard(holder, part)));
         return parts;
     }

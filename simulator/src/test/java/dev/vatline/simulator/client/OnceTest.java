@@ -289,7 +289,8 @@ class OnceTest extends ClientTestBase {
     void aRetryIsAnsweredThoughTheDeadProcessNeverHadItsPromiseDecided() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Promise<Long> code = find("ann").pending();
-        client.await(client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code)));
+        client.await(
+                client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code)));
         client = process.restart();
 
         Promise<Long> next = find("bob").pending();
@@ -302,7 +303,8 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("the directory is never told that a session has expired, so its name counts against its holder for ever")
+    @ExpectedToFail(
+            "the directory is never told that a session has expired, so its name counts against its holder for ever")
     void anExpiredSessionsNameIsFree() {
         client.awaitSaved();
         client.close();
