@@ -22,9 +22,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +51,15 @@ public final class IdempotencyKeys {
      * A key's row. Format 1 saved no fingerprint, and such a key answers any request.
      *
      * @param knowsGroups false for a fingerprint of format 2, which depends on the order of the items that are groups now
+     * @param targets for each call, the unresolved promise that it was sent on, or {@link Names#NONE}. Empty if there were
+     *     none, or if an earlier version saved the key.
      */
-    record First(long result, long incarnation, @Nullable Fingerprint fingerprint, boolean knowsGroups) {}
+    record First(
+            long result, long incarnation, @Nullable Fingerprint fingerprint, boolean knowsGroups, List<Long> targets) {}
 
     private final Store store;
     private final KeyExpiry expiry;
+    private final StandIns standIns;
     private final Heap heap;
     private final Continuations continuations;
     private final Protocol protocol;
@@ -62,6 +68,7 @@ public final class IdempotencyKeys {
             Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
         this.store = store;
         expiry = new KeyExpiry(store, leaps, heap, continuations, protocol.clists, settings.idempotencyMillis());
+        standIns = new StandIns(store, heap, continuations, protocol);
         this.heap = heap;
         this.continuations = continuations;
         this.protocol = protocol;
@@ -75,7 +82,7 @@ public final class IdempotencyKeys {
         }
         long result = row.references()[0];
         return row.bytes().length == 0
-                ? new First(result, 0, null, false)
+                ? new First(result, 0, null, false, List.of())
                 : Decoder.whole(row.bytes(), in -> readFirst(result, in));
     }
 
@@ -83,7 +90,9 @@ public final class IdempotencyKeys {
         long incarnation = in.number();
         Fingerprint start = Fingerprint.readUngrouped(in);
         boolean knowsGroups = in.remaining() > 0;
-        return new First(result, incarnation, knowsGroups ? start.readGroups(in) : start, knowsGroups);
+        Fingerprint fingerprint = knowsGroups ? start.readGroups(in) : start;
+        List<Long> targets = in.remaining() > 0 ? in.list(Decoder::name) : List.of();
+        return new First(result, incarnation, fingerprint, knowsGroups, targets);
     }
 
     private static Fingerprint readDifference(Decoder in) {
@@ -92,13 +101,69 @@ public final class IdempotencyKeys {
     }
 
     /** Objects are folded into the sum, so a key keeps alive only its result and the promises that had not settled. */
-    void remember(Session session, FromClient.Once once) {
+    void remember(Session session, FromClient.Once once, List<Act> acts) {
         Fingerprint fingerprint = reduce(session.id, once.fingerprint());
         Encoder out = new Encoder().number(session.incarnation);
         fingerprint.write(out);
+        List<Long> targets = targetsOf(acts).stream()
+                .map(name -> session.isLasting && standIns.isUnresolved(session.id, name) ? name : Names.NONE)
+                .toList();
+        long[] promises = targets.stream()
+                .mapToLong(Long::longValue)
+                .filter(name -> name != Names.NONE)
+                .toArray();
+        if (promises.length > 0) {
+            out.list(targets, (name, to) -> to.name(name));
+        }
+        long[] names = Arrays.stream(with(promises, fingerprint.names())).distinct().toArray();
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
-        heap.put(session.id, session.id, key, new Value(out.finish(), with(fingerprint.names(), once.result())));
+        heap.put(session.id, session.id, key, new Value(out.finish(), with(names, once.result())));
         expiry.start(session.id, key, once.result());
+    }
+
+    /**
+     * Has what a client sends next follow the calls that its repeat stands for. A session with no name ends with its process,
+     * and would take the calls that wait in it along.
+     */
+    void follow(Session session, FromClient.Once once, First first, List<Act> skipped) {
+        List<Long> targets = session.isLasting ? targetsOf(skipped) : List.of();
+        // A key that lists no targets may still mention them, at the same places.
+        Map<Long, Long> places = placesByName(once.fingerprint());
+        Map<Long, Long> mentioned = first.fingerprint == null ? Map.of() : promisesByPlaces(first.fingerprint);
+        Set<List<Long>> pairs = new HashSet<>();
+        for (int i = 0; i < targets.size(); i++) {
+            long target = targets.get(i);
+            long earlier = i < first.targets.size()
+                    ? first.targets.get(i)
+                    : mentioned.getOrDefault(places.getOrDefault(target, 0L), Names.NONE);
+            if (target != Names.NONE && pairs.add(List.of(target, earlier))) {
+                standIns.follow(session.id, target, earlier);
+            }
+        }
+    }
+
+    /** The acts that carry out a request, behind the repeats before it. */
+    List<Act> reroute(Session session, List<Act> acts) {
+        return session.isLasting ? standIns.reroute(session.id, acts) : acts;
+    }
+
+    void noteTold(Session session, long promise) {
+        if (session.isLasting) {
+            standIns.passToObject(session.id, promise);
+        }
+    }
+
+    /** One for each call, which is {@link Names#NONE} if that is on the result of another of them. */
+    private static List<Long> targetsOf(List<Act> acts) {
+        Set<Long> results = new HashSet<>();
+        List<Long> targets = new ArrayList<>();
+        for (Act act : acts) {
+            if (act instanceof Act.Send send) {
+                targets.add(results.contains(send.target()) ? Names.NONE : send.target());
+                results.add(send.result());
+            }
+        }
+        return targets;
     }
 
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
@@ -111,12 +176,12 @@ public final class IdempotencyKeys {
             return REUSED;
         }
         List<Mention> mentions = new ArrayList<>(later.mentions());
-        Map<Long, Long> standIns = first.incarnation == session.incarnation ? Map.of() : promisesByPlaces(later);
+        Map<Long, Long> successors = first.incarnation == session.incarnation ? Map.of() : promisesByPlaces(later);
         for (Mention mention : earlier.mentions()) {
             // An earlier process's end can break a promise that it passed, so that nobody knows what it stood for.
             boolean isLost = outcome(session.id, mention.name()) instanceof Outcome.Failure failure
                     && failure.certainty() == Outcome.Certainty.UNKNOWN;
-            long name = isLost ? standIns.getOrDefault(mention.place(), mention.name()) : mention.name();
+            long name = isLost ? successors.getOrDefault(mention.place(), mention.name()) : mention.name();
             mentions.add(new Mention(-mention.place(), name));
         }
         List<Group> groups = new ArrayList<>(later.groups());
@@ -153,11 +218,15 @@ public final class IdempotencyKeys {
         return refusal;
     }
 
-    /** Moves a key toward its expiry, or ends a comparison whose promises have settled. */
+    /** Moves a key toward its expiry, or goes on with a stand-in or a comparison whose promises have settled. */
     void resume(long session, Continuation step) {
         long[] names = step.message.references();
         if (names.length == 0) {
             expiry.resume(session, step.message.bytes());
+            return;
+        }
+        if (StandIns.owns(step)) {
+            standIns.resume(session, step);
             return;
         }
         Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), IdempotencyKeys::readDifference));
@@ -170,13 +239,19 @@ public final class IdempotencyKeys {
 
     /** Each by the sum of its places, which is how a saved fingerprint mentions it. */
     private static Map<Long, Long> promisesByPlaces(Fingerprint fingerprint) {
-        Map<Long, Long> places = new TreeMap<>();
-        fingerprint.mentions().stream()
-                .filter(mention -> Names.isPromise(mention.name()))
-                .forEach(mention -> places.merge(mention.name(), mention.place(), Long::sum));
         Map<Long, Long> promises = new TreeMap<>();
-        places.forEach((promise, sum) -> promises.put(sum, promise));
+        placesByName(fingerprint).forEach((name, sum) -> {
+            if (Names.isPromise(name)) {
+                promises.put(sum, name);
+            }
+        });
         return promises;
+    }
+
+    private static Map<Long, Long> placesByName(Fingerprint fingerprint) {
+        Map<Long, Long> places = new TreeMap<>();
+        fingerprint.mentions().forEach(mention -> places.merge(mention.name(), mention.place(), Long::sum));
+        return places;
     }
 
     /** If a promise of either request has failed, nobody can say that the first request was another. */

@@ -122,11 +122,13 @@ public final class Requests {
             }
         } else if (once != null && first != null) {
             keep(session, once.result());
+            keys.follow(session, once, first, request.acts());
         } else {
-            effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
-            apply(session, request.acts());
+            List<Act> acts = keys.reroute(session, request.acts());
+            effects.apply(actor, acts, Outcome.Data.NOTHING, null);
+            apply(session, acts);
             if (once != null) {
-                keys.remember(session, once);
+                keys.remember(session, once, acts);
             }
         }
         request.acts().forEach(act -> spend(session, act, reach));

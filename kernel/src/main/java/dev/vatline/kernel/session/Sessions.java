@@ -67,6 +67,7 @@ public final class Sessions {
         this.openCalls = openCalls;
         this.rows = rows;
         this.keys = keys;
+        events.toldListener = keys::noteTold;
 
         partings = new Partings(store, settings, alarms);
         sessions = store.table(Space.SESSIONS, Session::write, Session::read);

@@ -1,0 +1,245 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a process sends after a repeated {@code once} follows the call that the first process sent. */
+class OrderBehindRepeatsTest extends ClientTestBase {
+    interface Teller extends Remote {
+        Promise<Integer> noteAt(Desk desk, long number);
+    }
+
+    static final class Clerk extends Durable<Void> implements Teller {
+        @Override
+        public Promise<Integer> noteAt(Desk desk, long number) {
+            return desk.note(number);
+        }
+    }
+
+    /** How a process holds the desk. */
+    enum Way {
+        PROMISE,
+        SETTLED_PROMISE,
+        OBJECT
+    }
+
+    private final Client operator = world.client("south");
+    private final Desk ann = desk(operator, "ann", WEST);
+    private final Desk bob = desk(operator, "bob", WEST);
+    private final Deferred<Desk> slow = operator.newPromise();
+    private final SimulatedClient process = world.clientProcess("feed", "east", options -> options.named("feed"));
+    private Client client = process.client();
+
+    OrderBehindRepeatsTest() {
+        operator.await(operator.create("teller", Teller.class, Blueprint.of(Clerk.class)));
+        operator.await(bob.setNext(slow.promise().as(Desk.class)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void laterCallsFollowACallThatStillWaitsOnTheDeadProcesssPromise(Way way) {
+        sendOnTheSlowPromiseAndDie();
+
+        Desk desk = ann(way);
+        Promise<Integer> repeat = client.once("first", () -> desk.note(1));
+        Promise<Integer> second = client.once("second", () -> desk.note(2));
+        desk.tell(3);
+        Desk object = client.await(desk);
+        desk.tell(4);
+        object.tell(5);
+        assertThat(client.await(find("bob").note(0))).isOne();
+        resolveLate();
+        object.tell(6);
+
+        assertThat(List.of(client.await(repeat), client.await(second))).containsExactly(1, 2);
+        assertThat(client.await(desk.notes())).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+        assertNothingStays();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soDoTheyThroughSeveralDeaths(Way way) {
+        sendOnTheSlowPromiseAndDie();
+        for (int calls = 2; calls <= 4; calls++) {
+            Desk desk = ann(way);
+            for (int number = 1; number <= calls; number++) {
+                long noted = number;
+                var _ = client.once(number == 1 ? "first" : "key " + number, () -> desk.note(noted));
+            }
+            client.awaitSaved();
+            client = process.restart();
+        }
+        resolveLate();
+        world.settle();
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L, 3L, 4L);
+        assertNothingStays();
+    }
+
+    @Test
+    void theyFollowACallOnAPromiseThatTheDeadProcessMadeItself() {
+        Deferred<Desk> own = client.newPromise();
+        own.resolver().resolve(find("bob").next());
+        var _ = client.once("first", () -> own.promise().as(Desk.class).note(1));
+        client.awaitSaved();
+        client = process.restart();
+
+        Deferred<Desk> again = client.newPromise();
+        Desk desk = again.promise().as(Desk.class);
+        var _ = client.once("first", () -> desk.note(1));
+        desk.tell(2);
+        again.resolver().resolve(find("ann"));
+        resolveLate();
+
+        assertThat(client.await(desk.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void callsOnAPromiseFollowADirectCallThatIsStillOnItsWay() {
+        operator.await(desk(operator, "cy", SOUTH).setNext(ann));
+        Desk cy = client.await(find("cy"));
+        Desk direct = client.await(find("ann"));
+        var cut = world.network().partition(hostsIn("east"), hostsIn("west"));
+        var _ = client.once("first", () -> direct.note(1));
+        client.awaitSaved();
+
+        Desk desk = cy.next();
+        var _ = client.once("first", () -> desk.note(1));
+        Promise<Integer> second = desk.note(2);
+        world.run(Duration.ofSeconds(2));
+        cut.mend();
+
+        assertThat(client.await(second)).isEqualTo(2);
+    }
+
+    @Test
+    void theyDoNotWaitForTheFirstCallsResult() {
+        Desk first = find("ann");
+        var _ = client.once("first", first::pending);
+        client.awaitSaved();
+        client = process.restart();
+
+        Desk desk = find("ann");
+        Promise<Long> repeat = client.once("first", desk::pending);
+        client.await(desk.decide(7));
+
+        assertThat(client.await(repeat)).isEqualTo(7);
+    }
+
+    @Test
+    void theyGoOnIfTheDeadProcesssPromiseFails() {
+        sendOnTheSlowPromiseAndDie();
+        Desk desk = find("ann");
+        var _ = client.once("first", () -> desk.note(1));
+        Promise<Integer> second = desk.note(2);
+        world.run(Duration.ofSeconds(1));
+
+        slow.resolver().reject(new Refusal("no"));
+
+        assertThat(client.await(second)).isOne();
+    }
+
+    @Test
+    void theyGoToTheirOwnObjectIfTheKeyWasUsedForAnother() {
+        sendOnTheSlowPromiseAndDie();
+        Desk desk = find("bob");
+        Promise<Integer> misuse = client.once("first", () -> desk.note(1));
+        desk.tell(2);
+        resolveLate();
+
+        assertFails(() -> client.await(misuse), NOT_RUN, "KeyReused");
+        assertThat(client.await(desk.notes())).containsExactly(2L);
+        assertThat(operator.await(ann.notes())).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PROMISE", "SETTLED_PROMISE"})
+    void aVatThatIsGivenThePromiseFollowsToo(Way way) {
+        assertThat(passedAfterTheRepeat(way)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail("an object that is passed on takes only its handle's fence, which cannot name a call that waits in a promise")
+    void aVatThatIsGivenTheObjectFollowsToo() {
+        assertThat(passedAfterTheRepeat(Way.OBJECT)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail("a session with no name makes no stand-ins, because it may end while calls wait in them")
+    void laterCallsFollowInASessionWithNoName() {
+        client = world.client("east");
+        Desk first = find("bob").next();
+        var _ = client.once("first", () -> first.note(1));
+        Desk desk = find("ann");
+        var _ = client.once("first", () -> desk.note(1));
+        desk.tell(2);
+        resolveLate();
+        world.settle();
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+    }
+
+    private List<Long> passedAfterTheRepeat(Way way) {
+        sendOnTheSlowPromiseAndDie();
+        Desk desk = ann(way);
+        var _ = client.once("first", () -> desk.note(1));
+        Promise<Integer> second = client.lookup("teller", Teller.class).noteAt(desk, 2);
+        resolveLate();
+        client.await(second);
+        return client.await(desk.notes());
+    }
+
+    private void sendOnTheSlowPromiseAndDie() {
+        Desk desk = find("bob").next();
+        var _ = client.once("first", () -> desk.note(1));
+        client.awaitSaved();
+        client = process.restart();
+    }
+
+    private void resolveLate() {
+        world.run(Duration.ofSeconds(2));
+        slow.resolver().resolve(ann);
+    }
+
+    private void assertNothingStays() {
+        world.skip(Duration.ofDays(2));
+        world.assertTablesEmpty();
+    }
+
+    private Desk ann(Way way) {
+        Desk promise = find("ann");
+        return switch (way) {
+            case PROMISE -> promise;
+            case SETTLED_PROMISE -> {
+                client.await(promise);
+                yield promise;
+            }
+            case OBJECT -> client.await(promise);
+        };
+    }
+
+    private List<Host> hostsIn(String region) {
+        return world.nodesIn(region).stream().map(SimulatedNode::host).toList();
+    }
+
+    private Desk find(String name) {
+        return client.lookup(name, Desk.class);
+    }
+}
