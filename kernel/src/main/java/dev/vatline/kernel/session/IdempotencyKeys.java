@@ -55,7 +55,11 @@ public final class IdempotencyKeys {
      *     none, or if an earlier version saved the key.
      */
     record First(
-            long result, long incarnation, @Nullable Fingerprint fingerprint, boolean knowsGroups, List<Long> targets) {}
+            long result,
+            long incarnation,
+            @Nullable Fingerprint fingerprint,
+            boolean knowsGroups,
+            List<Long> targets) {}
 
     private final Store store;
     private final KeyExpiry expiry;
@@ -115,7 +119,8 @@ public final class IdempotencyKeys {
         if (promises.length > 0) {
             out.list(targets, (name, to) -> to.name(name));
         }
-        long[] names = Arrays.stream(with(promises, fingerprint.names())).distinct().toArray();
+        long[] names =
+                Arrays.stream(with(promises, fingerprint.names())).distinct().toArray();
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
         heap.put(session.id, session.id, key, new Value(out.finish(), with(names, once.result())));
         expiry.start(session.id, key, once.result());

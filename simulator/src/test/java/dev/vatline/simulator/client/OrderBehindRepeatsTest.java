@@ -13,11 +13,14 @@ import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.network.Host;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a process sends after a repeated {@code once} follows the call that the first process sent. */
@@ -90,6 +93,37 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         world.settle();
 
         assertThat(operator.await(ann.notes())).containsExactly(1L, 2L, 3L, 4L);
+        assertNothingStays();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void soDoTheyWhileLeadersRestartAndTheDeskMoves(long seed) {
+        var random = new Random(seed);
+        int calls = 12;
+        world.after(
+                Duration.ofSeconds(1 + random.nextInt(8)), () -> slow.resolver().resolve(ann));
+        sendOnTheSlowPromiseAndDie();
+        for (int last = 2; last <= calls; last++) {
+            Desk desk = random.nextInt(4) == 0 ? find("bob").next() : ann(Way.values()[random.nextInt(3)]);
+            for (int number = 1; number <= last; number++) {
+                long noted = number;
+                var _ = client.once(number == 1 ? "first" : "key " + number, () -> desk.note(noted));
+                world.run(Duration.ofMillis(random.nextInt(3) * 30L));
+            }
+            client.awaitSaved();
+            switch (random.nextInt(4)) {
+                case 0 -> world.leaderOf(client.kernel()).restart();
+                case 1 -> {
+                    var _ = operator.frontDesk().move(Move.to("ann", random.nextInt(9), Move.Authority.FORCED));
+                }
+                default -> {}
+            }
+            client = process.restart();
+        }
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(operator.await(ann.notes())).isEqualTo(upTo(calls + 1).subList(1, calls + 1));
         assertNothingStays();
     }
 
@@ -176,7 +210,8 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("an object that is passed on takes only its handle's fence, which cannot name a call that waits in a promise")
+    @ExpectedToFail(
+            "an object that is passed on takes only its handle's fence, which cannot name a call that waits in a promise")
     void aVatThatIsGivenTheObjectFollowsToo() {
         assertThat(passedAfterTheRepeat(Way.OBJECT)).containsExactly(1L, 2L);
     }
