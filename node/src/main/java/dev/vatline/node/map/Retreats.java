@@ -8,34 +8,46 @@ import java.util.Optional;
 
 /** Calls off a move that would leave most of a group's replicas on nodes that {@linkplain FolderDoubts may have wrong folders}. */
 record Retreats(CharterDraft draft, CheckIns roll) {
-    /** The seat that takes it back, if it must go back and can. The move must then not be settled. */
+    /** Empty if the move may be settled. Otherwise the seat that takes it back, or the same seat while there is no way back. */
     Optional<Seat> of(Seat seat) {
-        List<Integer> doubtful = new ArrayList<>(seat.replicas().stream()
+        List<Integer> doubtful = seat.replicas().stream()
                 .filter(node -> roll.isPresent(node) && roll.mayHaveWrongFolder(node))
-                .toList());
+                .toList();
+        boolean isUnsafe = 2 * Math.min(doubtful.size(), seat.leaving().size())
+                > seat.replicas().size();
+        return isUnsafe ? Optional.of(wayBack(seat, doubtful)) : Optional.empty();
+    }
+
+    private Seat wayBack(Seat seat, List<Integer> doubtful) {
+        List<Integer> sound = seat.leaving().stream()
+                .filter(node -> roll.isPresent(node) && !roll.mayHaveWrongFolder(node))
+                .toList();
         int replicas = seat.replicas().size();
-        if (2 * Math.min(doubtful.size(), seat.leaving().size()) <= replicas
-                || seat.leaving().size() > replicas
-                || !seat.leaving().stream().allMatch(node -> roll.isPresent(node) && !roll.mayHaveWrongFolder(node))) {
-            return Optional.empty();
+        if (seat.leaving().size() > replicas) {
+            return seat;
         }
         if (seat.leaving().size() == replicas) {
-            return Optional.of(new Seat(
-                    seat.kernel(), seat.region(), /* replicas= */ seat.leaving(), /* leaving= */ seat.replicas()));
+            return 2 * sound.size() > replicas
+                    ? new Seat(
+                            seat.kernel(),
+                            seat.region(),
+                            /* replicas= */ seat.leaving(),
+                            /* leaving= */ seat.replicas())
+                    : seat;
         }
         // A seat does not say which replicas are new, so each region just keeps its count.
+        List<Integer> left = new ArrayList<>(doubtful);
         Seat back = seat;
-        for (int to : seat.leaving()) {
-            Optional<Integer> from = doubtful.stream()
+        for (int to : sound) {
+            Optional<Integer> from = left.stream()
                     .filter(node -> regionOf(node).equals(regionOf(to)))
                     .findFirst();
-            if (from.isEmpty()) {
-                return Optional.empty();
+            if (from.isPresent()) {
+                left.removeIf(from.get()::equals);
+                back = new Shift(back, from.get(), to).result();
             }
-            doubtful.removeIf(from.get()::equals);
-            back = new Shift(back, from.get(), to).result();
         }
-        return Optional.of(back);
+        return back;
     }
 
     private String regionOf(int node) {

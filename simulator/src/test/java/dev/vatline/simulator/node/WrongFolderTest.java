@@ -123,6 +123,55 @@ class WrongFolderTest {
         new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void soItDoesWhileOneOfItsOldNodesIsDown(long seed) {
+        start(World.plan().seed(seed), 2);
+        List<SimulatedNode> west = world.nodesIn("west");
+        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
+        west.forEach(SimulatedNode::loseDataFolder);
+        world.node("east-1").crash();
+        world.run(A_WHILE);
+        west.forEach(SimulatedNode::restart);
+        world.run(A_WHILE);
+
+        putBack(west, real);
+        new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
+        kernel = 0;
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    /** Its only old node is away just when the move would end. */
+    @Test
+    void aMoveThatCannotGoBackYetDoesNotEnd() {
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        SimulatedNode source = world.leaderOf(kernel);
+        SimulatedNode target = world.leaderOf(kernel + 1);
+        target.crash();
+        new Operator(world, "east").amend(new Amendment.Drain(source.name()));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        Image real = target.saveDisk();
+        target.loseDataFolder();
+        source.crash();
+        world.run(A_WHILE);
+        target.restart();
+        world.run(A_WHILE);
+        Cut outside = world.isolate("west");
+        source.restart();
+        world.runUntil(() -> target.drivers().stream().anyMatch(each -> each.id() == kernel));
+        source.crash();
+        outside.mend();
+        world.run(A_WHILE);
+
+        putBack(List.of(), List.of());
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
+        putBack(target, real);
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(target.name());
+        assertThat(count(2)).isEqualTo(2);
+    }
+
     /** On five nodes, it shares only one with kernel 7, which is the only heir left. */
     @Test
     void soItDoesIfOnlyTwoOfItsReplicasMove() {
