@@ -11,10 +11,11 @@ Found by: an independent tester (a model), on real nodes.
 If it uses the time or the object in any other way, the upgrade is refused until a migration begins by assigning the field, and it then does not run.
 
 Such an upgrade may have been accepted already, and on the class path nothing checks it. There an object is parked if the statement, or a method of its class that it calls, uses another field.
-Any other, such as `opened = now()`, goes on as it did. Parking those too would have stopped every sleeper of many programs that work.
+An `Optional` that surely only a constructor sets is left empty instead, as one that is set from a parameter is: the first release's manual advised such a field, and an independent tester (a model) found its sleepers parked.
+Any other statement, such as `opened = now()`, goes on as it did. Parking those too would have stopped every sleeper of many programs that work.
 
 **Cost.** More upgrades are refused. A sleeper is parked even where the other field happens to have the right value.
 
 **Still open.** A constructor on one line that looks like the compiler's in every way, and has no initializer above it, compiles as initializers on the class's first line do. Its assignments run as those would.
 
-**Tests.** `FirstValuesTest.aConstructorsStatementThatUses*` and the three after it, of which `norDoesItInAConstructor*` is expected to fail.
+**Tests.** `FirstValuesTest.aConstructorsStatementThatUses*` and the four after it, of which `norDoesItInAConstructor*` is expected to fail.

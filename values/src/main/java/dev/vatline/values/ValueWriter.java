@@ -256,7 +256,7 @@ public final class ValueWriter {
         if (items instanceof SortedSet<?> sorted) {
             requireNaturalOrder(sorted.comparator());
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
-        } else if (!isSent && items instanceof Set<?> set && isWrapper(set) && isSortedInside(set)) {
+        } else if (items instanceof Set<?> set && isWrapper(set) && isSortedInside(set)) {
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (items instanceof Set) {
             out.head(Cbor.TAG, items instanceof EnumSet ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
@@ -278,7 +278,7 @@ public final class ValueWriter {
         if (map instanceof SortedMap<?, ?> sorted) {
             requireNaturalOrder(sorted.comparator());
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
-        } else if (!isSent && isWrapper(map) && isSortedInside(map.keySet())) {
+        } else if (isWrapper(map) && isSortedInside(map.keySet())) {
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (map instanceof EnumMap) {
             out.head(Cbor.TAG, Cbor.BY_ENUM_TAG);

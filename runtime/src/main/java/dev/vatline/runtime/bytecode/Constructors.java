@@ -119,6 +119,11 @@ final class Constructors {
         return found;
     }
 
+    /** Whether what stands for the field's initializer is known to be a constructor's own statement. */
+    boolean isSetInABody(String field) {
+        return setInABody.contains(field);
+    }
+
     private void read(CodeModel code, ConstructorBody body) {
         Map<String, Initializer> found = new HashMap<>();
         List<String> declared = model.fields().stream()

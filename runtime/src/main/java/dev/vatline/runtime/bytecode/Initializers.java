@@ -55,6 +55,9 @@ public final class Initializers {
     /** One with this prefix says that the statement uses the object's other fields, so that it is never run. */
     private static final String STATEFUL = "$stateful$";
 
+    /** One with this prefix says that such a statement is surely a constructor's, and no initializer. */
+    private static final String IN_A_BODY = "$body$";
+
     /** One with this prefix, a form and a field says that the migration from that form starts by assigning it. */
     private static final String OVERWRITTEN = "$overwritten$";
 
@@ -69,7 +72,7 @@ public final class Initializers {
         protected Map<String, Method> computeValue(Class<?> type) {
             Map<String, Method> methods = new HashMap<>();
             for (Method method : holder(type).getDeclaredMethods()) {
-                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, STATEMENT, STATEFUL, OVERWRITTEN)
+                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, STATEMENT, STATEFUL, IN_A_BODY, OVERWRITTEN)
                         .anyMatch(method.getName()::startsWith)) {
                     method.setAccessible(true);
                     methods.put(method.getName(), method);
@@ -123,6 +126,11 @@ public final class Initializers {
     /** Whether that statement uses other fields too, which in an old object are not what the constructor had. */
     public static boolean isStateful(Field field) {
         return isMarked(field, STATEFUL);
+    }
+
+    /** Whether it does, and is known to be no initializer. */
+    public static boolean isInABody(Field field) {
+        return isMarked(field, IN_A_BODY);
     }
 
     /** The instructions that give each of a class's fields its first value, by the field's name. */
@@ -184,6 +192,9 @@ public final class Initializers {
             }
             if (needs.usesState()) {
                 addMark(STATEFUL + field, out);
+                if (constructors.isSetInABody(field)) {
+                    addMark(IN_A_BODY + field, out);
+                }
             }
         });
         for (String field : doubted) {

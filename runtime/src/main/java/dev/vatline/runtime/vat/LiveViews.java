@@ -3,6 +3,7 @@ package dev.vatline.runtime.vat;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
@@ -10,7 +11,10 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,60 +23,111 @@ import org.jspecify.annotations.Nullable;
  * which no longer follows the other. A view does not say what is behind it, so the other is changed for a moment.
  */
 final class LiveViews {
-    private LiveViews() {}
+    /** @param readBack notes the fields as a later turn will find them */
+    private record Saved(LiveObject object, Repeats written, Supplier<Repeats> readBack) {}
 
-    /** Whether a field's value needs the check. What has been read back never does. */
-    static boolean mayBeView(@Nullable Object value) {
-        return value != null
-                && value.getClass().getName().startsWith("java.util.")
-                && !Repeats.isMutable(value)
-                && sizeOf(value) >= 0;
+    private final List<Saved> saved = new ArrayList<>();
+    private final Set<Object> tried = identities();
+
+    void add(LiveObject object, Repeats written, Supplier<Repeats> readBack) {
+        saved.add(new Saved(object, written, readBack));
     }
 
-    static void requireIndependent(Object view, LiveObject object) {
-        for (ObjectType.Slot slot : object.type().slotsInOrder()) {
-            Object other = ObjectType.get(slot.field(), object.instance());
-            if (other != null && mayBeBehind(view, other) && follows(view, other)) {
-                throw ValueException.unsupported(
-                        "it is a view of " + slot.label().text()
-                                + ", and would stop following it: copy it, or make the view in the method that uses it");
+    /** Comes after all that the turn writes, since a trial of a list breaks its sublists for good. */
+    void requireNone() {
+        for (Saved each : saved) {
+            List<Object> fields = Arrays.stream(each.object.type().slotsInOrder())
+                    .map(slot -> ObjectType.get(slot.field(), each.object.instance()))
+                    .filter(Objects::nonNull)
+                    .toList();
+            List<Object> views = following(each.written, fields);
+            // A record's constructor can make one component a view of another, and does so again when it is read.
+            if (!views.isEmpty() && following(each.readBack.get(), List.of()).size() < views.size()) {
+                throw refusal(views, each.object);
             }
         }
     }
 
-    /** The same at any depth. All that could be behind any view is changed at once, since there can be very many of both. */
-    static void requireNone(@Nullable Repeats written, ObjectType type) {
-        if (written == null || written.views().isEmpty()) {
-            return;
+    /** All that could be behind any view is changed at once, since there can be very many of both. */
+    private List<Object> following(Repeats written, List<Object> fields) {
+        // One that another object's trial has broken is a part of a list that was tried.
+        boolean hasATriedOne = !tried.isEmpty() && written.containers().stream().anyMatch(tried::contains);
+        List<Object> views = written.views().stream()
+                .filter(view -> hasATriedOne || !isBroken(view))
+                .toList();
+        List<Object> broken = views.stream().filter(LiveViews::isBroken).toList();
+        if (views.isEmpty() || !broken.isEmpty()) {
+            return broken;
         }
-        List<Object> views = written.views();
         int[] sizes = views.stream().mapToInt(LiveViews::sizeOf).toArray();
-        List<Trial> trials = suspects(written).map(Trial::new).toList();
+        List<Trial> trials = suspects(written, views, fields).map(Trial::new).toList();
         List<Trial> changed = trials.stream().filter(Trial::change).toList();
         try {
-            for (int i = 0; i < sizes.length; i++) {
-                if (hasChanged(views.get(i), sizes[i])) {
-                    throw ValueException.unsupported("a "
-                            + views.get(i).getClass().getSimpleName() + " in the fields of "
-                            + type.type().getSimpleName() + " is a view of another collection in them, and would stop"
-                            + " following it: copy it, or make the view in the method that uses it");
-                }
-            }
+            changed.forEach(trial -> tried.add(trial.container));
+            return IntStream.range(0, sizes.length)
+                    .filter(i -> hasChanged(views.get(i), sizes[i]))
+                    .mapToObj(views::get)
+                    .toList();
         } finally {
             changed.forEach(Trial::undo);
         }
     }
 
-    /** A record's constructor can wrap a list each time that it is read. A wrapper starts with the same item as what it wraps. */
-    private static Stream<Object> suspects(Repeats written) {
+    /**
+     * A record's constructor can wrap a list each time that it is read, so not everything is tried for a wrapper. What is behind
+     * one has its first item, unless something converts the items. A field's own wrapper is tried by its size too.
+     */
+    private static Stream<Object> suspects(Repeats written, List<Object> views, List<Object> fields) {
         Stream<Object> all = written.containers().stream().filter(container -> sizeOf(container) >= 0);
-        if (!written.views().stream().allMatch(LiveViews::isWhole)) {
+        if (!views.stream().allMatch(LiveViews::isWhole)) {
             return all;
         }
-        Set<@Nullable Object> firsts = Collections.newSetFromMap(new IdentityHashMap<>());
-        written.views().forEach(view -> firsts.add(firstOf(view)));
-        return all.filter(container -> firsts.contains(firstOf(container))
-                || (container instanceof Map<?, ?> map && firsts.contains(firstOf(map.values()))));
+        Set<@Nullable Object> firsts = identities();
+        views.forEach(view -> firsts.add(firstOf(view)));
+        Set<Object> asLarge = identities();
+        for (Object field : fields) {
+            if (views.stream().anyMatch(view -> isSame(view, field))) {
+                fields.stream().filter(other -> sizeOf(other) == sizeOf(field)).forEach(asLarge::add);
+            }
+        }
+        return all.filter(container -> asLarge.contains(container)
+                || (sizeOf(container) == 0 && firsts.contains(null))
+                || contentsOf(container).anyMatch(firsts::contains));
+    }
+
+    /** Names the fields, if one of them is a view of another. */
+    private static ValueException refusal(List<Object> views, LiveObject object) {
+        ObjectType type = object.type();
+        String advice = ", and would stop following it: copy it, or make the view in the method that uses it";
+        for (ObjectType.Slot slot : type.slotsInOrder()) {
+            Object value = ObjectType.get(slot.field(), object.instance());
+            if (value != null && views.stream().anyMatch(view -> isSame(view, value))) {
+                String behind = Arrays.stream(type.slotsInOrder())
+                        .filter(other -> follows(value, ObjectType.get(other.field(), object.instance())))
+                        .map(other -> other.label().text())
+                        .findFirst()
+                        .orElse("another collection in the object's fields");
+                return ValueException.unsupported("it is a view of " + behind + advice)
+                        .in(SavedState.place(type, slot.label().text()));
+            }
+        }
+        return ValueException.unsupported("a " + views.getLast().getClass().getSimpleName() + " in the fields of "
+                + type.type().getSimpleName() + " is a view of another collection in them" + advice);
+    }
+
+    private static <T extends @Nullable Object> Set<T> identities() {
+        return Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(Object one, Object other) {
+        return one == other;
+    }
+
+    private static Stream<?> contentsOf(Object container) {
+        return container instanceof Map<?, ?> map
+                ? Stream.concat(map.keySet().stream(), map.values().stream())
+                : ((Collection<?>) container).stream();
     }
 
     private static @Nullable Object firstOf(Object container) {
@@ -84,12 +139,10 @@ final class LiveViews {
         return view.getClass().getName().contains("Collections$");
     }
 
-    /** The JDK's wrappers and constants are common, and each is as large as what is behind it. */
-    private static boolean mayBeBehind(Object view, Object other) {
-        return Repeats.isMutable(other) && (isWhole(view) ? sizeOf(other) == sizeOf(view) : sizeOf(other) >= 0);
-    }
-
-    private static boolean follows(Object view, Object other) {
+    private static boolean follows(Object view, @Nullable Object other) {
+        if (other == null || !Repeats.isMutable(other) || sizeOf(other) < 0 || isBroken(view)) {
+            return false;
+        }
         int size = sizeOf(view);
         Trial trial = new Trial(other);
         if (!trial.change()) {
@@ -99,6 +152,14 @@ final class LiveViews {
             return hasChanged(view, size);
         } finally {
             trial.undo();
+        }
+    }
+
+    private static boolean isBroken(Object view) {
+        try {
+            return sizeOf(view) < 0;
+        } catch (ConcurrentModificationException _) {
+            return true;
         }
     }
 
@@ -134,7 +195,7 @@ final class LiveViews {
                     ((Collection<Object>) container).add("");
                 }
                 return true;
-            } catch (UnsupportedOperationException | ClassCastException _) {
+            } catch (UnsupportedOperationException | ClassCastException | IllegalArgumentException _) {
                 return false;
             }
         }

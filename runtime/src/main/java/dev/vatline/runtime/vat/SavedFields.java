@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,9 @@ final class SavedFields {
         Field field = slot.field();
         Object absent = slot.shape().ofAbsent();
         if (Initializers.isStatement(field) && Initializers.isOverwritten(field, form)) {
+            return absent;
+        } else if (field.getType() == Optional.class && Initializers.isInABody(field)) {
+            // So is one that the constructor sets from a parameter.
             return absent;
         } else if (!Initializers.isStateful(field)) {
             Object first = Initializers.run(field, object.instance(), absent);

@@ -2,6 +2,7 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.base.Names;
 import dev.vatline.values.Label;
+import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Scope;
@@ -11,6 +12,7 @@ import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.ValueWriter;
 import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ public final class SavedState {
         for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
             RowTable.requireOwn(object.instance(), table, scope);
         }
+        @Nullable Repeats[] noted = new Repeats[1];
         Value state = ValueWriter.write(scope, out -> {
             List<String> tables =
                     code.areUpgradesChecked() || Names.isHost(object.name()) ? null : object.tablesToList();
@@ -62,9 +65,6 @@ public final class SavedState {
                     Object value = ObjectType.get(slot.field(), object.instance());
                     out.field(slot.label(), value);
                     RoundTrip.require(value, slot.shape());
-                    if (LiveViews.mayBeView(value)) {
-                        LiveViews.requireIndependent(Objects.requireNonNull(value), object);
-                    }
                 } catch (ValueException error) {
                     throw error.in(place(object.type(), slot.label().text()));
                 }
@@ -72,7 +72,7 @@ public final class SavedState {
             for (int i = 0; i < object.unknownFields().size(); i++) {
                 out.field(object.unknownFields().get(i));
             }
-            LiveViews.requireNone(out.noted(), object.type());
+            noted[0] = out.noted();
             out.endFields();
             out.appendRepeats();
             out.endList();
@@ -81,7 +81,35 @@ public final class SavedState {
         if (shared != null) {
             requireShared(state, shared, object.type(), scope);
         }
+        Repeats written = noted[0];
+        if (written != null && !written.views().isEmpty()) {
+            scope.views().add(object, written, () -> readBack(state, object.type(), scope));
+        }
         return state;
+    }
+
+    /** The collections in the fields, as reading them makes them. */
+    private static Repeats readBack(Value state, ObjectType type, TurnScope scope) {
+        SharedValues shared = sharedIn(state);
+        List<@Nullable Object> values = new ArrayList<>();
+        ValueReader.read(state, scope, in -> {
+            if (shared != null) {
+                in.share(shared);
+            }
+            skipItems(in, USUAL_ITEMS - 1);
+            for (ObjectType.Slot slot : type.slotsInOrder()) {
+                in.nextField();
+                values.add(in.value(slot.shape()));
+            }
+            return type;
+        });
+        @Nullable Repeats[] noted = new Repeats[1];
+        ValueWriter.write(scope, out -> {
+            out.keepSharing();
+            out.value(values);
+            noted[0] = out.noted();
+        });
+        return Objects.requireNonNull(noted[0]);
     }
 
     private static @Nullable SharedValues sharedIn(Value state) {

@@ -55,6 +55,7 @@ public final class TurnScope implements Scope {
     private String method = "";
     private boolean isOver;
     private @Nullable RowCopies copies;
+    private @Nullable LiveViews views;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
     private boolean isSortedInEveryVersion;
@@ -310,6 +311,13 @@ public final class TurnScope implements Scope {
         return copies;
     }
 
+    LiveViews views() {
+        if (views == null) {
+            views = new LiveViews();
+        }
+        return views;
+    }
+
     KeptComponents kept() {
         return kept;
     }
@@ -373,6 +381,9 @@ public final class TurnScope implements Scope {
                     step.save();
                 }
             }
+        }
+        if (views != null) {
+            views.requireNone();
         }
         return acts;
     }

@@ -193,7 +193,7 @@ class FirstValuesTest {
                 "long n;\nA(int given) { n = early; early = given; }",
                 "long n;\nA() {\nn = early;\n}",
                 "long n; long m = 1000; { n = 5 * m; }",
-                "Optional<Integer> n;\nA(int given) {\nearly = given;\nn = Optional.of(early);\n}"
+                "Optional<Integer> n;\nA(int given) { n = Optional.of(early); early = given; }"
             })
     void aConstructorsStatementThatUsesOtherFieldsNeverRunsOnAnOldObject(String members) {
         assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
@@ -207,6 +207,16 @@ class FirstValuesTest {
         assertThat(upgrade(members.replace("final ", "") + assigning, "n + ' ' + early"))
                 .isEmpty();
         assertThat(app.run("")).matches("(7|Optional\\[7]) 0");
+    }
+
+    /** The first release's manual advised this, and every release leaves an Optional empty if it is set from a parameter. */
+    @Test
+    void anOptionalThatSurelyOnlyTheConstructorSetsIsEmptyIfAReleaseAcceptedIt() {
+        String members = "Optional<Integer> n;\nA(int given) {\nearly = given;\nn = Optional.of(early);\n}";
+        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
+        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
+        app.force(source("int early; " + members, "", "n"));
+        assertThat(app.run("")).isEqualTo("Optional.empty");
     }
 
     @Test

@@ -1,0 +1,144 @@
+package dev.vatline.runtime.vat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.Bench;
+import dev.vatline.wire.Act;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The search for views refuses those that would stop following, and harms nothing else. */
+class ViewsTest {
+    interface Script extends Remote {
+        Promise<String> run(String name);
+    }
+
+    interface Steps {
+        void bid(Map<Long, String> bids);
+    }
+
+    record Order(List<String> lines) {
+        Order {
+            lines = Collections.unmodifiableList(new ArrayList<>(lines));
+        }
+    }
+
+    record Index(Map<String, Long> counts, Set<String> words) {
+        Index {
+            counts = new LinkedHashMap<>(counts);
+            words = counts.keySet();
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable") // The runtime reads its fields, to save them.
+    static final class Shop extends Durable<Steps> implements Script, Steps {
+        private final Table<Long, List<String>> pages = table();
+        private List<String> history = new ArrayList<>(List.of("a", "b", "c"));
+        private Order last;
+        private Index index;
+        private Collection<String> other;
+        private Script child;
+        private String lowest;
+
+        @Override
+        public Promise<String> run(String names) {
+            for (String name : names.split(" ", -1)) {
+                switch (name) {
+                    case "order" -> last = new Order(history);
+                    case "copy" -> other = List.copyOf(history);
+                    case "row" -> pages.put(1L, history.subList(0, 2));
+                    case "child" -> child = child(new ArrayList<>());
+                    case "sharingChild" -> child = child(history);
+                    case "index" -> index = new Index(Map.of("a", 1L), Set.of());
+                    case "count" -> index.counts().put("b", 2L);
+                    case "empty" -> last = new Order(List.of());
+                    case "tail" -> other = new TreeSet<String>().tailSet("m");
+                    case "part" -> other = history.subList(1, 3);
+                    case "wrappedPart" -> other = Collections.unmodifiableList(history.subList(1, 3));
+                    case "step" -> later().bid(Collections.synchronizedMap(new TreeMap<>(Map.of(200L, "b"))));
+                    case "page" -> {
+                        return Promise.of(String.valueOf(pages.get(1L)));
+                    }
+                    case "words" -> {
+                        return Promise.of(index.words().toString());
+                    }
+                    case "lowest" -> {
+                        return Promise.of(lowest);
+                    }
+                    default -> throw new IllegalArgumentException(name);
+                }
+            }
+            return Promise.of("done");
+        }
+
+        private Shop child(List<String> itsHistory) {
+            Shop made = new Shop();
+            made.history = itsHistory;
+            made.last = new Order(List.of());
+            made.other = history.subList(0, 2);
+            return made;
+        }
+
+        @Override
+        public void bid(Map<Long, String> bids) {
+            bids.put(100L, "a");
+            lowest = bids.toString();
+        }
+    }
+
+    private final Bench bench = Bench.onClassPath();
+    private final long shop = bench.create(Shop.class.getName());
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "copy"})
+    void aPartOfAListThatHasBeenCopiedCanGoInARow(String copying) {
+        bench.ask(shop, "run", copying + " row");
+        assertThat(bench.ask(shop, "run", "page")).isEqualTo("[a, b]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "copy"})
+    void orInANewObject(String copying) {
+        assertThat(bench.ask(shop, "run", copying + " child")).isEqualTo("done");
+    }
+
+    @Test
+    void aViewThatARecordsConstructorMakesAgainGoesOnFollowing() {
+        bench.ask(shop, "run", "index");
+        bench.ask(shop, "run", "count");
+        assertThat(bench.ask(shop, "run", "words")).isEqualTo("[a, b]");
+    }
+
+    @Test
+    void anEmptyRangeOfASortedSetIsSaved() {
+        assertThat(bench.ask(shop, "run", "empty tail")).isEqualTo("done");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"part", "wrappedPart", "order part", "index part", "sharingChild", "order sharingChild"})
+    void aPartOfAListInTheSameObjectIsRefused(String script) {
+        assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageContaining("is a view of");
+    }
+
+    @Test
+    void aWrappedSortedMapStaysSortedInAStepsArgument() {
+        bench.resume(Bench.acts(bench.call(shop, "run", "step"), Act.Await.class).getFirst());
+        assertThat(bench.ask(shop, "run", "lowest")).isEqualTo("{100=a, 200=b}");
+    }
+}
