@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -74,13 +75,19 @@ final class LiveViews {
     }
 
     /**
-     * A record's constructor can wrap a list each time that it is read, so not everything is tried for a wrapper. What is behind
-     * one has its first item, unless something converts the items. A field's own wrapper is tried by its size too.
+     * As little as possible is tried for wrappers: a record can make one each time that it is read, and on the class path a field
+     * can hold a constant that other threads use. If what is inside is not known, it has the wrapper's first item, or is a field as large.
      */
     private static Stream<Object> suspects(Repeats written, List<Object> views, List<Object> fields) {
         Stream<Object> all = written.containers().stream().filter(container -> sizeOf(container) >= 0);
         if (!views.stream().allMatch(LiveViews::isWhole)) {
             return all;
+        }
+        Optional<List<Object>> wrapped = Wrapped.inside(views);
+        if (wrapped.isPresent()) {
+            Set<Object> behind = identities();
+            behind.addAll(wrapped.get());
+            return all.filter(behind::contains);
         }
         Set<@Nullable Object> firsts = identities();
         views.forEach(view -> firsts.add(firstOf(view)));

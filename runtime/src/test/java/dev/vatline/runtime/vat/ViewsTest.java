@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for views refuses those that would stop following, and harms nothing else. */
 class ViewsTest {
@@ -48,6 +49,8 @@ class ViewsTest {
 
     @SuppressWarnings("UnusedVariable") // The runtime reads its fields, to save them.
     static final class Shop extends Durable<Steps> implements Script, Steps {
+        private static final List<String> PLANS = new ArrayList<>(List.of("free", "paid"));
+
         private final Table<Long, List<String>> pages = table();
         private List<String> history = new ArrayList<>(List.of("a", "b", "c"));
         private Order last;
@@ -61,6 +64,10 @@ class ViewsTest {
             for (String name : names.split(" ", -1)) {
                 switch (name) {
                     case "order" -> last = new Order(history);
+                    case "constant" -> history = PLANS;
+                    case "partOfACopy" -> other = new ArrayList<>(history).subList(0, 1);
+                    case "twiceWrapped" ->
+                        other = Collections.unmodifiableCollection(Collections.synchronizedList(history));
                     case "copy" -> other = List.copyOf(history);
                     case "row" -> pages.put(1L, history.subList(0, 2));
                     case "child" -> child = child(new ArrayList<>());
@@ -125,20 +132,37 @@ class ViewsTest {
         assertThat(bench.ask(shop, "run", "words")).isEqualTo("[a, b]");
     }
 
+    /** Other kernels' threads may be reading it. A sublist fails if its list has been changed, even for a moment. */
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "copy"})
+    void aConstantInAFieldIsNotTouched(String copying) {
+        List<String> watching = Shop.PLANS.subList(0, 1);
+        bench.ask(shop, "run", "constant " + copying);
+        assertThat(watching).containsExactly("free");
+    }
+
+    @Test
+    @ExpectedToFail("a sublist does not show what is behind it, so all of the object's collections are tried")
+    void norIsItBesideAPartOfSomeOtherList() {
+        aConstantInAFieldIsNotTouched("partOfACopy");
+    }
+
     @Test
     void anEmptyRangeOfASortedSetIsSaved() {
         assertThat(bench.ask(shop, "run", "empty tail")).isEqualTo("done");
     }
 
     @ParameterizedTest
-    @CsvSource({"part", "wrappedPart", "order part", "index part", "sharingChild", "order sharingChild"})
+    @CsvSource({"part", "wrappedPart", "twiceWrapped", "order part", "index part", "sharingChild", "order sharingChild"
+    })
     void aPartOfAListInTheSameObjectIsRefused(String script) {
         assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageContaining("is a view of");
     }
 
     @Test
     void aWrappedSortedMapStaysSortedInAStepsArgument() {
-        bench.resume(Bench.acts(bench.call(shop, "run", "step"), Act.Await.class).getFirst());
+        bench.resume(
+                Bench.acts(bench.call(shop, "run", "step"), Act.Await.class).getFirst());
         assertThat(bench.ask(shop, "run", "lowest")).isEqualTo("{100=a, 200=b}");
     }
 }
