@@ -2,6 +2,7 @@
 
 Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [README](../README.md#known-issues) lists those that are open.
 
+- [A POST answered 200 with references that did not work](bug-post-gave-references-that-did-not-work.md)
 - [A POST that curl or Java sent again ran twice](bug-post-is-sent-twice.md)
 - [A POST's answer was cut off after 60 s, although it was being read](bug-slow-answer-was-cut-off.md)
 - [A WebSocket that read slowly behind a buffer was cut](bug-slow-websocket-reader-is-cut.md)
@@ -93,6 +94,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A result that settled after it was passed escaped the hard cap](bug-late-answers-uncounted.md)
 - [A retiring kernel's clients waited for the map during a merge](bug-clients-wait-for-the-map-during-a-merge.md)
 - [A retried failure ended a live vat](bug-retry-ended-a-live-vat.md)
+- [A retry of `once` waits for a promise that only the dead process would have had decided](bug-retry-waits-for-a-dead-process.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](bug-revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](bug-long-ring-of-neighbours.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](bug-rollback-lost-forms-orders-sharing.md)
@@ -116,6 +118,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)
 - [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](bug-forwarded-call-said-to-have-run.md)
 - [After a long outage, a cluster that carried its load never caught up](bug-no-recovery-after-a-long-outage.md)
+- [After a restart, a call overtook the repeated `once` before it](bug-call-overtook-a-repeat.md)
 - [After a rollback a feed dropped components, and parked its object](bug-feed-after-rollback.md)
 - [After a second `abandon`, frames went round two kernels for ever](bug-frames-circled-after-a-second-loss.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](bug-backlog-of-a-vat-that-left.md)
@@ -126,6 +129,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An added kernel needed an override if it lost a disk before its third founder had joined](bug-absent-founder-looked-wiped.md)
 - [An assignment to a table's field was undone, and some values came back different](bug-saves-that-did-not-last.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](bug-effect-outlived-its-cause.md)
+- [An expired session's name is never freed](bug-session-names-are-never-freed.md)
 - [An export hid a record's form](bug-export-hides-forms.md)
 - [An idempotency key expired while its call still waited](bug-key-expires-while-its-call-waits.md)
 - [An idle Java client did not list a refused call whose result it had ignored](bug-idle-client-hid-a-refusal.md)
