@@ -4,6 +4,7 @@ import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -82,9 +83,11 @@ public final class TokenCommand {
             Token token = new Token(name, writeSecret(file), grant);
             try {
                 operator.amend(new Amendment.Issue(token));
-            } catch (IllegalStateException refused) {
-                Files.delete(file);
-                throw refused;
+            } catch (IllegalStateException failure) {
+                AdminReply map = operator.client()
+                        .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
+                        .join();
+                throw afterFailure(token, file, failure, map);
             }
         }
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
@@ -146,6 +149,18 @@ public final class TokenCommand {
                     + ". `vatline status` lists them until they have" + risk);
         }
         System.out.println("Revoked the token " + name + " on every node.");
+    }
+
+    /** Deletes the secret, unless the map shows that the token was made all the same. Returns what to tell the user. */
+    static IllegalStateException afterFailure(Token token, Path file, IllegalStateException failure, AdminReply map)
+            throws IOException {
+        if (map instanceof AdminReply.Chartered chartered
+                && chartered.charter().tokens().contains(token)) {
+            return new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
+                    + ", but it is not confirmed: " + failure.getMessage());
+        }
+        Files.delete(file);
+        return failure;
     }
 
     private static Charter charter(Operator operator) {

@@ -179,16 +179,18 @@ public final class MapLeader {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
-            if (secondRegion.holdsBack(latest, amendment, loop.steadyMillis())) {
+            // An earlier attempt may have made the change, and its asker must not be told that it was held back.
+            boolean isNew = next.version() > latest.version();
+            if (isNew && secondRegion.holdsBack(latest, amendment, loop.steadyMillis())) {
                 then.accept(new AdminReply.Unavailable(
-                        "no node outside %s answers, and a change that only that region had could be lost with it. If the others are gone for good, see `vatline abandon --help`"
+                        "no node outside %s answers, and a change that only that region had could be lost with it. If the others are gone for good, see `vatline abandon --help`, or drain them if they hold no kernel"
                                 .formatted(latest.mainRegion())));
                 return;
             }
             // A kernel that asks to merge may only be moved to its heir's nodes.
             boolean isPutOff = amendment instanceof Amendment.Advance
                     && next.map().retirees().equals(latest.map().retirees());
-            if (next.version() > latest.version() && !isPutOff) {
+            if (isNew && !isPutOff) {
                 auditLog.add(loop.wallMillis(), who, amendment);
             }
             commit(next, () -> then.accept(confirmation(next, amendment)));

@@ -42,10 +42,15 @@ final class SecondRegion {
         }
     }
 
-    /** Whether a change must not be made yet. A revocation is never held back, though it may go unconfirmed. */
+    /**
+     * Whether a change must not be made yet. A revocation is never held back, though it may go unconfirmed. Nor is the
+     * replacement of a silent node in the other region, since the newcomer may be the only one there that can confirm it.
+     */
     boolean holdsBack(Charter latest, Amendment amendment, long nowMillis) {
         boolean isHeard = heardMillis > nowMillis - HEARD_FOR_MILLIS;
-        return !isHeard && !(amendment instanceof Amendment.Revoke) && askIfNeeded(latest, amendment, nowMillis);
+        boolean goesAhead = amendment instanceof Amendment.Revoke
+                || (amendment instanceof Amendment.Replace replace && isSilentOutside(latest, replace.dead()));
+        return !isHeard && !goesAhead && askIfNeeded(latest, amendment, nowMillis);
     }
 
     /** Whether a change that has committed must not be confirmed yet. */
@@ -78,10 +83,7 @@ final class SecondRegion {
     private boolean isExempt(Charter charter, Amendment amendment) {
         return switch (amendment) {
             case Amendment.Abandon _, Amendment.Repaired _, Amendment.Advance _ -> true;
-            case Amendment.Drain(String name) -> {
-                Member node = charter.map().named(name);
-                yield node != null && isOutside(charter, node) && !roll.isPresent(node.id());
-            }
+            case Amendment.Drain(String name) -> isSilentOutside(charter, name);
             case Amendment.Add _,
                     Amendment.Replace _,
                     Amendment.Place _,
@@ -90,6 +92,11 @@ final class SecondRegion {
                     Amendment.Issue _,
                     Amendment.Revoke _ -> false;
         };
+    }
+
+    private boolean isSilentOutside(Charter charter, String name) {
+        Member node = charter.map().named(name);
+        return node != null && isOutside(charter, node) && !roll.isPresent(node.id());
     }
 
     private static boolean isOutside(Charter charter, Member node) {

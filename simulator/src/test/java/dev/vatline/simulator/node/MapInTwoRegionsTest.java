@@ -12,6 +12,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,14 +124,13 @@ class MapInTwoRegionsTest {
         assertThat(operator.ask(new AdminRequest.Amend(ISSUE)))
                 .isInstanceOfSatisfying(
                         AdminReply.Unavailable.class,
-                        reply -> assertThat(reply.reason()).contains("no node outside east answers"));
+                        reply -> assertThat(reply.reason())
+                                .contains(afterSeconds > 0 ? "no node outside east answers" : "in force in east"));
         assertThat(new Operator(world, "west").ask(new AdminRequest.Amend(ISSUE)))
                 .isInstanceOfSatisfying(
                         AdminReply.Unavailable.class,
                         reply -> assertThat(reply.reason()).contains("a change needs nodes of both"));
-        if (afterSeconds > 0) {
-            assertThat(tokensBy(operator)).doesNotContain(TOKEN);
-        }
+        assertThat(tokensBy(operator).contains(TOKEN)).isEqualTo(afterSeconds == 0);
 
         cut.mend();
         operator.awaitHealthy();
@@ -161,6 +161,30 @@ class MapInTwoRegionsTest {
         operator.amend(ISSUE);
 
         operator.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlyNodeOfASecondRegionCanBeReplaced(boolean startsFirst) {
+        operator.amend(new Amendment.Retire(List.of(3, 4, 5), "east"));
+        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        operator.amend(new Amendment.Drain("west-1"));
+        operator.amend(new Amendment.Drain("west-2"));
+        operator.awaitHealthy();
+        world.node("west-0").destroy();
+        world.run(Duration.ofSeconds(15));
+        SimulatedNode spare = world.startNode("spare", "west");
+        if (!startsFirst) {
+            spare.crash();
+        }
+
+        operator.amend(new Amendment.Replace("west-0", "spare", Host.addressOf("spare")));
+
+        if (!startsFirst) {
+            spare.restart();
+        }
+        operator.await(reports -> reports.keepers().replicas().contains(6));
+        assertThat(operator.awaitHealthy().hasRemoved("west-0")).isTrue();
     }
 
     @Test

@@ -1,0 +1,58 @@
+package dev.vatline.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of the secret when {@code token create} fails. */
+class TokenCommandTest {
+    private static final Token TOKEN = token("a secret");
+
+    private final World world = World.plan().regions("east").start();
+    private final IllegalStateException failure = new IllegalStateException("no answer");
+    private Path file;
+
+    @BeforeEach
+    void writeTheSecret(@TempDir Path folder) throws IOException {
+        file = Files.writeString(folder.resolve("new.token"), "a secret");
+    }
+
+    @Test
+    void itIsKeptIfTheTokenWasMadeAllTheSame() throws IOException {
+        assertThat(TokenCommand.afterFailure(TOKEN, file, failure, mapWith(TOKEN)))
+                .hasMessageContainingAll("the token new exists", "not confirmed: no answer");
+        assertThat(file).hasContent("a secret");
+    }
+
+    @Test
+    void itIsDeletedIfAnotherTokenHasTheName() throws IOException {
+        assertThat(TokenCommand.afterFailure(TOKEN, file, failure, mapWith(token("another secret"))))
+                .isSameAs(failure);
+        assertThat(file).doesNotExist();
+    }
+
+    private AdminReply mapWith(Token token) {
+        assertThat(ask(new AdminRequest.Amend(new Amendment.Issue(token)))).isEqualTo(new AdminReply.Done());
+        return ask(new AdminRequest.ReadCharter());
+    }
+
+    private AdminReply ask(AdminRequest request) {
+        return world.await(world.operator("east").ask(request));
+    }
+
+    private static Token token(String secret) {
+        return new Token("new", Tokens.digest(secret), Grant.everything("new"));
+    }
+}
