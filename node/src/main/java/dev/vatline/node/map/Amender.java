@@ -12,6 +12,7 @@ import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.platform.wire.Retiree;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -107,7 +108,9 @@ final class Amender {
                     .anyMatch(other -> seat.kernel() == Charter.KEEPERS
                             ? !seat.replicas().contains(other.id())
                             : Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
-            if (!canCross && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
+            if (!canCross
+                    && !willGoToItsHeir(seat, node)
+                    && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
                 throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first%s"
                         .formatted(
                                 node.region(),
@@ -117,6 +120,19 @@ final class Amender {
             }
         }
         draft.put(node.with(Standing.DRAINING));
+    }
+
+    /**
+     * Whether a silent node's replica will leave when its spread kernel is retired. That cannot come first, since the heir may
+     * have a follower in the same lost region.
+     */
+    private boolean willGoToItsHeir(Seat seat, Member node) {
+        Retiree retiree = draft.retirees.get(seat.kernel());
+        return retiree != null
+                && draft.layout.placement() == Placement.SPREAD
+                && !roll.isPresent(node.id())
+                && seat.region().equals(node.region())
+                && !draft.kernels().get(retiree.heir()).region().equals(node.region());
     }
 
     private void replace(Member dead, String name, Address address) throws Objection {

@@ -25,7 +25,7 @@ import java.util.Optional;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
- * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} or {@link Lodgings} says.
+ * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} or {@link Lodgings} says, or to go home.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
@@ -71,6 +71,7 @@ final class Planner {
         planner.evacuate();
         planner.cross();
         planner.lodgings.reunite();
+        planner.bringHome();
         List<Seat> untied = draft.liveSeats().stream()
                 .filter(seat -> !planner.lodgings.isTied(seat.kernel()))
                 .toList();
@@ -168,6 +169,24 @@ final class Planner {
             }
         }
         crossings.finishSpreading();
+    }
+
+    /** A spread kernel that was kept after it had moved to its heir's nodes may be led there, and have no replica at home. */
+    private void bringHome() {
+        for (Seat seat : draft.liveKernels()) {
+            int leader = seat.replicas().getFirst();
+            if (draft.layout.placement() == Placement.SPREAD
+                    && !draft.nodes.get(leader).region().equals(seat.region())
+                    && isSteady(seat)
+                    && !draft.retirees.containsKey(seat.kernel())
+                    && !lodgings.isTied(seat.kernel())) {
+                seat.replicas().stream()
+                        .filter(usable(seat.region())::contains)
+                        .findFirst()
+                        .or(() -> emptiest(seat.region(), seat.holders()).filter(to -> arrivingAt[to] < MAX_ARRIVING))
+                        .ifPresent(to -> make(new Shift(seat, leader, to), "it was led outside its region"));
+            }
+        }
     }
 
     private void addKernels(String region) {

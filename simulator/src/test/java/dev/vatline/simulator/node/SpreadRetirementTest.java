@@ -1,0 +1,91 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Under {@code spread}, a retiring kernel moves to its heir's nodes, which can be in other regions than its own. */
+class SpreadRetirementTest {
+    private World world;
+    private Operator operator;
+
+    /** The heirs have followers in the lost region, so nothing can move to their nodes until those have left it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void oneOfFourRegionsCanBeGivenUpAfterItIsLost(int nodesPerRegion) {
+        start(nodesPerRegion, "east", "west", "south", "north");
+        List<Integer> kernels = kernelsOf("south");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", kernels.getFirst()));
+        assertThat(client.await(tally.count(1))).isOne();
+        List<String> lost = world.map().nodes().stream()
+                .filter(node -> node.region().equals("south"))
+                .map(ClusterMap.Member::name)
+                .toList();
+        lost.forEach(node -> world.node(node).destroy());
+        world.run(Duration.ofSeconds(15));
+        assertThat(drain(lost.getFirst())).as("with a kernel that stays").isInstanceOf(AdminReply.Refused.class);
+        operator.amend(new Amendment.Retire(kernels, "east"));
+        world.run(Duration.ofSeconds(15));
+        assertThat(kernels).as("that wait").anyMatch(kernel -> !world.map().isRetired(kernel));
+
+        lost.forEach(node -> assertThat(drain(node)).isEqualTo(new AdminReply.Done()));
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(kernels).allMatch(map::isRetired);
+        assertThat(lost).allMatch(map::hasRemoved);
+        assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
+    }
+
+    /** The heir has a follower in the kernel's own region, or none. */
+    @ParameterizedTest
+    @CsvSource({"1, east", "2, east", "2, west"})
+    void aKernelThatIsKeptIsLedInItsOwnRegionAgain(int nodesPerRegion, String into) {
+        start(nodesPerRegion, "east", "west", "south", "north");
+        int kernel = kernelsOf("north").getLast();
+        operator.amend(new Amendment.Retire(List.of(kernel), into));
+        world.runUntil(() -> !world.map().kernel(kernel).leaving().isEmpty());
+
+        operator.amend(new Amendment.Keep(List.of(kernel)));
+        world.run(Duration.ofSeconds(30));
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(world.leaderOf(kernel).name()).startsWith("north");
+        assertThat(Placement.SPREAD.fits(map.kernel(kernel), map.nodes())).isTrue();
+    }
+
+    private void start(int nodesPerRegion, String... regions) {
+        world = World.plan()
+                .regions(regions)
+                .spreadReplicas()
+                .nodesPerRegion(nodesPerRegion)
+                .start();
+        operator = new Operator(world, "east");
+        operator.awaitHealthy();
+    }
+
+    private List<Integer> kernelsOf(String region) {
+        return world.map().liveKernels().stream()
+                .filter(seat -> seat.region().equals(region))
+                .map(Seat::kernel)
+                .toList();
+    }
+
+    private AdminReply drain(String node) {
+        return operator.ask(new AdminRequest.Amend(new Amendment.Drain(node)));
+    }
+}
