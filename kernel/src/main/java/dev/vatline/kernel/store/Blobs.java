@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The large arrays inside tables' rows. Each is stored once, under a number, and a row holds only that number. So an
  * answer is not written again when it moves from an inbox to a c-list and an event, or when a count beside it changes.
  *
- * <p>Arrays are told apart by identity and never compared. An equal array that came another way is another blob, but for a text in one batch. One that is
+ * <p>Arrays are told apart by identity. An equal array that came another way is another blob, but for a text in one batch, or one of many that look alike. One that is
  * larger than a part is a {@link PartedBlob}. A value's blob is never read with its row, since one step can touch any number of
  * rows only to change their counts.
  */
@@ -197,7 +197,7 @@ final class Blobs {
     }
 
     private long mention(byte[] bytes) {
-        WholeBlob blob = note(bytes);
+        WholeBlob blob = note(bytes, cached.findEqual(bytes));
         if (blob.cachedMentions > 1) {
             addMention(blob);
         } else {
@@ -213,7 +213,7 @@ final class Blobs {
         WholeBlob blob = cached.find(bytes);
         // The same array may have been stored again, while no row in memory knew its number.
         byte[] own = blob == null || blob.number == number ? bytes : bytes.clone();
-        note(own).number = number;
+        note(own, cached.find(own)).number = number;
         return own;
     }
 
@@ -254,8 +254,8 @@ final class Blobs {
         return blob;
     }
 
-    private WholeBlob note(byte[] bytes) {
-        WholeBlob blob = cached.find(bytes);
+    private WholeBlob note(byte[] bytes, @Nullable WholeBlob known) {
+        WholeBlob blob = known;
         if (blob == null) {
             blob = new WholeBlob(bytes);
             cached.add(bytes, blob);

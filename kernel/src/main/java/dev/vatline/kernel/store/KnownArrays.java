@@ -2,14 +2,16 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Hashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what goes with an array, by its identity. Identity hashes differ from run to run, so it hashes an array's ends. Any
- * number of arrays can share those, and of such it knows only the few that were used last.
+ * number of arrays can share those, and of such it knows only the few that were used last. It knows the rest by their bytes.
  */
 final class KnownArrays<V> {
     private static final int HASHED_BYTES = 256;
@@ -20,6 +22,8 @@ final class KnownArrays<V> {
 
     /** The one that was used last comes last. */
     private final Map<Integer, List<Known<V>>> byHash = new HashMap<>();
+
+    private final Map<byte[], V> byBytes = new TreeMap<>(Arrays::compare);
 
     @SuppressWarnings("ReferenceEquality")
     @Nullable
@@ -34,16 +38,25 @@ final class KnownArrays<V> {
         return null;
     }
 
+    /** As {@link #find}, or else what goes with an equal array that is no longer known by its identity. */
+    @Nullable
+    V findEqual(byte[] array) {
+        V same = find(array);
+        return same == null ? byBytes.get(array) : same;
+    }
+
     void add(byte[] array, V value) {
         List<Known<V>> alike = byHash.computeIfAbsent(hash(array), _ -> new ArrayList<>(1));
         if (alike.size() == MOST_ALIKE) {
-            alike.removeFirst();
+            Known<V> oldest = alike.removeFirst();
+            byBytes.putIfAbsent(oldest.array, oldest.value);
         }
         alike.add(new Known<>(array, value));
     }
 
     /** Does nothing if the array has been forgotten, or has another value by now. */
     void remove(byte[] array, V value) {
+        byBytes.remove(array, value);
         byHash.computeIfPresent(hash(array), (_, alike) -> {
             alike.removeIf(known -> known.value.equals(value));
             return alike.isEmpty() ? null : alike;

@@ -115,7 +115,67 @@ class BlobsTest {
 
         store.flush();
 
-        assertThat(keys(Space.BLOBS)).hasSize(300_000);
+        assertThat(keys(Space.INBOXES)).hasSize(300_000);
+        assertThat(keys(Space.BLOBS)).hasSizeLessThanOrEqualTo(17);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alikeArraysThatRowsMentionInTurnAreNotStoredForEachRow(boolean areEqual) {
+        List<byte[]> alike = alike(40, areEqual);
+        open(10_000);
+        for (int row = 0; row < 2000; row++) {
+            inboxes.add(1, row, List.of(alike.get(row % alike.size())));
+            if (row % 30 == 0) {
+                store.flush();
+            }
+        }
+        store.flush();
+        assertThat(keys(Space.BLOBS)).hasSizeLessThanOrEqualTo(alike.size());
+
+        open(1000);
+        for (int row = 0; row < 2000; row++) {
+            assertThat(inboxes.remove(1, row)).containsExactly(alike.get(row % alike.size()));
+        }
+        store.flush();
+        assertThat(keys(Space.BLOBS)).isEmpty();
+        assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 1000})
+    void rowsOfAlikeArraysReadBackAsWrittenAndLeaveNothing(int cachedRows) {
+        SplittableRandom dice = new SplittableRandom(cachedRows);
+        List<byte[]> alike = alike(40, false);
+        Map<Integer, List<byte[]>> model = new HashMap<>();
+        open(cachedRows);
+        for (int step = 0; step < 20_000; step++) {
+            int key = dice.nextInt(100);
+            int other = dice.nextInt(100);
+            List<byte[]> taken = inboxes.peek(1, other);
+            assertThat(taken == null ? null : taken.toArray())
+                    .isEqualTo(
+                            taken == null ? model.get(other) : model.get(other).toArray());
+            byte[] some = alike.get(dice.nextInt(alike.size()));
+            if (dice.nextInt(3) == 0) {
+                model.remove(key);
+                inboxes.remove(1, key);
+            } else {
+                model.put(key, List.of(some, taken == null ? some.clone() : taken.get(dice.nextInt(2))));
+                inboxes.put(1, key, model.get(key));
+            }
+            if (dice.nextInt(50) == 0) {
+                store.flush();
+                if (dice.nextInt(5) == 0) {
+                    open(cachedRows);
+                }
+            }
+        }
+        model.keySet().forEach(key -> inboxes.remove(1, key));
+        store.flush();
+
+        assertThat(keys(Space.BLOBS)).isEmpty();
+        assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
     }
 
     @Test
@@ -137,6 +197,17 @@ class BlobsTest {
         store.flush();
         assertThat(keys(Space.BLOBS)).isEmpty();
         assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
+    }
+
+    /** They differ at most in the middle. */
+    private static List<byte[]> alike(int count, boolean areEqual) {
+        List<byte[]> arrays = new ArrayList<>();
+        while (arrays.size() < count) {
+            byte[] array = new byte[1000];
+            array[500] = (byte) (areEqual ? 0 : arrays.size());
+            arrays.add(array);
+        }
+        return arrays;
     }
 
     private List<Key> keys(Space space) {
