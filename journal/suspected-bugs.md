@@ -24,6 +24,8 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 |---|---|
 | Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. Two turns near the limit on references can together fill the heap, and so may one that cancels joins on a million promises or drops four million references. |
 | Feeds | An entry with over 25,000 promises can be too large to read. |
+| Long steps | These are still done in one step, however many rows they have: a cut's or a merge's pipelined promises, a moved vat's kept chains and entries, a merge's early alarms, what waited for a vat that was abandoned in mid-move, and the waits for a cut. One such move stalled two kernels for 15 s. |
+| Large moves | With 1.2 million objects that each had a parked turn, `vats move` once timed out in the handover, `status` showed a negative count, and the move was not seen to end. |
 | Parked turns | The first retry of a turn that ended nodes can be parked again, if the node that parked it has restarted too. |
 | Founding | If an absent founder's vote cannot be taken within 5 s, its kernel starts anyway, and needs an `override` if it loses a disk in its first seconds. |
 | Drains | After `abandon`, `nodes drain` can choose a kernel that cannot be retired, and then waits for ever. `--keep-kernels` avoids it. |
