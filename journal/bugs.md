@@ -68,6 +68,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A map's keys could not be migrated from strings](bug-map-keys-not-migrated.md)
 - [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
 - [A move does not settle behind another vat's call that was relayed to a silent kernel](bug-move-settles-behind-a-relayed-frame.md)
+- [A move onto wrong folders ended if one of its old nodes was down](bug-move-with-no-way-back-was-settled.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](bug-move-parks-a-first-release-set.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
@@ -194,12 +195,14 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
 - [The last commits were lost with a damaged replica, though its log had them](bug-damaged-replica-kept-the-last-commits.md)
+- [The only node of a second region could not be replaced](bug-second-region-node-not-replaced.md)
 - [The oracle excused calls that no cut or loss had touched](bug-oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](bug-oracle-missed-what-a-step-carries.md)
 - [The random runs reported a lost result that was not lost](bug-random-runs-trusted-a-deposed-leader.md)
 - [The result of a step that had run could say `NOT_RUN`](bug-a-step-that-ran-said-not-run.md)
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](bug-keyed-retry-said-not-run.md)
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](bug-retried-post-listed-a-missing-vat.md)
+- [The search for views failed turns that had none, and missed some](bug-search-for-views.md)
 - [The stricter checks refused sound upgrades and conversions](bug-checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](bug-unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](bug-upgrade-check-missed-code.md)
@@ -211,6 +214,8 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two nodes whose dials crossed closed each other's connections without end](bug-crossed-dials.md)
 - [Two processes under one node's name both voted, and commits were lost](bug-two-processes-under-one-name.md)
 - [Two restores of one backup can give out the same ids](bug-two-restores-repeat-ids.md)
+- [Under `spread`, a kernel that was kept stayed in its heir's region](bug-kept-kernel-stayed-abroad.md)
+- [Under `spread`, a lost region could not be given up](bug-lost-region-never-retired.md)
 - [Under `spread`, a region could never be drained](bug-spread-region-never-drained.md)
 - [Unread answers of many tokens could fill a node's heap](bug-each-token-had-an-answer-beyond-the-budget.md)
 - [Unused POST tickets outlasted keys and sessions](bug-audit-counts-tickets.md)
@@ -238,6 +243,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`saved()` completed although another thread's one-way send had been refused](bug-saved-missed-another-thread.md)
 - [`status` did not say why the map took no changes](bug-status-hid-a-stuck-map.md)
 - [`status` said healthy while a link was dead](bug-status-misses-a-dead-link.md)
+- [`token create` deleted the secret of a token that it had made](bug-unconfirmed-token-lost-its-secret.md)
 - [`whenCut` never ran if its reference had been a promise, or its object had moved](bug-wait-for-a-cut-lost-its-reference.md)
 - [`why` said that a client had a call which it had never been given](bug-why-said-a-call-was-given.md)
 - [`why` said that a client which had closed had been given a call](bug-why-says-a-closed-client-has-the-call.md)
