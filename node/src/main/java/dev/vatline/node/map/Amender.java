@@ -110,6 +110,7 @@ final class Amender {
                             : Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
             if (!canCross
                     && !willGoToItsHeir(seat, node)
+                    && !canGoBack(seat, node)
                     && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
                 throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first%s"
                         .formatted(
@@ -133,6 +134,16 @@ final class Amender {
                 && !roll.isPresent(node.id())
                 && seat.region().equals(node.region())
                 && !draft.kernels().get(retiree.heir()).region().equals(node.region());
+    }
+
+    /** Whether a spread kernel that was moving to a silent node can keep one that it was leaving, in another region. */
+    private boolean canGoBack(Seat seat, Member node) {
+        return draft.layout.placement() == Placement.SPREAD
+                && !roll.isPresent(node.id())
+                && seat.leaving().stream()
+                        .anyMatch(other -> draft.nodes.get(other).standing() == Standing.ACTIVE
+                                && roll.isPresent(other)
+                                && Crossings.isInAFreeRegion(draft, seat, other));
     }
 
     private void replace(Member dead, String name, Address address) throws Objection {

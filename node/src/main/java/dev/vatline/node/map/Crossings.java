@@ -62,6 +62,13 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
                         .noneMatch(holder -> draft.nodes.get(holder).region().equals(region));
     }
 
+    /** Whether a node is in a region where a group is to have no replica. */
+    static boolean isInAFreeRegion(CharterDraft draft, Seat seat, int node) {
+        String region = draft.nodes.get(node).region();
+        return seat.replicas().stream()
+                .noneMatch(replica -> draft.nodes.get(replica).region().equals(region));
+    }
+
     /** The placement is spread only once every kernel's leader has said that its voters are. */
     void finishSpreading() {
         if (draft.layout.placement() == Placement.SPREADING

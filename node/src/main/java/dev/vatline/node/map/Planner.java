@@ -150,7 +150,9 @@ final class Planner {
                 .filter(node -> {
                     String region = draft.nodes.get(node).region();
                     return usable(region).contains(node)
-                            && (region.equals(lostRegion) || draft.layout.placement() != Placement.SPREAD);
+                            && (region.equals(lostRegion)
+                                    || draft.layout.placement() != Placement.SPREAD
+                                    || Crossings.isInAFreeRegion(draft, seat, node));
                 })
                 .findFirst();
     }

@@ -12,6 +12,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,29 @@ class SpreadRetirementTest {
         assertThat(kernels).allMatch(map::isRetired);
         assertThat(lost).allMatch(map::hasRemoved);
         assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
+    }
+
+    /** Only the heir had a follower in the north, and the move there can never end. */
+    @Test
+    void soCanOneThatIsLostWhileAKernelMovesThere() {
+        start(1, "east", "west", "south", "north");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 0));
+        assertThat(client.await(tally.count(1))).isOne();
+        operator.amend(new Amendment.Retire(List.of(0), "west"));
+        world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
+        world.node("north-0").destroy();
+        world.run(Duration.ofSeconds(15));
+        assertThat(world.map().kernel(0).leaving()).isNotEmpty();
+        operator.amend(new Amendment.Retire(kernelsOf("north"), "south"));
+
+        assertThat(drain("north-0")).isEqualTo(new AdminReply.Done());
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(map.hasRemoved("north-0")).isTrue();
+        assertThat(map.liveKernels()).hasSize(2).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
         assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
