@@ -6,15 +6,18 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The values of the settled promises in a feed's entries travel with each page. */
 class FeedOfPromisesTest {
@@ -23,12 +26,18 @@ class FeedOfPromisesTest {
     /** Together they are more than one answer can hold. */
     private static final int RECEIPTS = 40;
 
+    private static final int REFUSAL_CHARS = 3_900;
+
     record Posting(List<Promise<byte[]>> receipts) {}
 
     interface Hub extends Remote {
         Promise<Void> post(int receipts);
 
+        Promise<Void> postRefused(int receipts);
+
         Promise<byte[]> print();
+
+        Promise<byte[]> refuse();
 
         Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after);
 
@@ -51,6 +60,18 @@ class FeedOfPromisesTest {
             }
             Feed.append(postings, new Posting(asked));
             return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> postRefused(int receipts) {
+            Hub self = export(Hub.class, this);
+            Feed.append(postings, new Posting(Stream.generate(self::refuse).limit(receipts).toList()));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<byte[]> refuse() {
+            throw new Refusal("x".repeat(REFUSAL_CHARS));
         }
 
         @Override
@@ -112,6 +133,27 @@ class FeedOfPromisesTest {
         client.await(client.end("hub"));
         client.close();
         world.assertTablesEmpty();
+    }
+
+    /** The control for the next. */
+    @Test
+    void anEntryWhosePromisesHaveFailedCanBeRead() {
+        assertReadable(100);
+    }
+
+    @Test
+    @ExpectedToFail("failed promises travel with their entry, and no answer can hold these texts")
+    void soItCanThoughTheirTextsAreLargerThanAnAnswer() {
+        assertReadable(9_000);
+    }
+
+    private void assertReadable(int refusals) {
+        client.await(hub.postRefused(refusals));
+        world.settle();
+
+        List<Feed.Entry<Posting>> page = client.await(hub.postings(Feed.Position.START));
+
+        assertThat(page.getFirst().item().receipts()).hasSize(refusals);
     }
 
     @Test
