@@ -28,6 +28,7 @@ class FreightTest {
     private final Caller client = script.client;
     private final long ann = script.vat("ann", 1);
     private final long bob = script.vat("bob", 2);
+    private long list;
 
     FreightTest() {
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
@@ -42,22 +43,7 @@ class FreightTest {
     @ParameterizedTest
     @CsvSource({"promises, 100, true", "promises, 300, false", "objects, 300, true", "objects, 1500, false"})
     void eachCallsCopiesOfTheReferencesInASettledValueAreCounted(String kind, int calls, boolean fits) {
-        script.on("objects", play -> list(play, LongStream.range(0, 100).map(_ -> play.makeObject())));
-        script.on("promises", play -> {
-            List<Act.MakePromise> made =
-                    IntStream.range(0, 100).mapToObj(_ -> play.makePromise()).toList();
-            long[] resolvers =
-                    made.stream().mapToLong(Act.MakePromise::resolver).toArray();
-            play.act(new Act.Save(play.self(), value("", resolvers)));
-            list(play, made.stream().mapToLong(Act.MakePromise::promise));
-        });
-        script.on("share", play -> times(play, () -> play.tell(play.argument(0), "given", kept(play))));
-        long list = client.call(bob, value(kind));
-        client.ask(ann, "keep", list);
-        script.settle();
-
-        Outcome outcome = client.ask(ann, "share " + calls, bob);
-        script.settle();
+        Outcome outcome = share(kind, bob, calls);
 
         assertThat(script.seen).hasSize(fits ? calls : 0);
         if (!fits) {
@@ -65,6 +51,17 @@ class FreightTest {
             Act[] sends = new Act[calls];
             Arrays.fill(sends, new Act.Send(bob, value("given", list), Names.NONE));
             assertThat(client.refusal(null, sends).type()).isEqualTo("TooLarge");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 180, true", "1, 180, false", "1, 120, true"})
+    void anUnresolvedPromiseWeighsMoreInItsOwnKernel(int home, int calls, boolean fits) {
+        Outcome outcome = share("promises", script.vat("owner", home), calls);
+
+        assertThat(script.seen).hasSize(fits ? calls : 0);
+        if (!fits) {
+            assertThat(errorOf(outcome)).contains("TooLarge");
         }
     }
 
@@ -124,6 +121,27 @@ class FreightTest {
         assertThat(read)
                 .allMatch(it -> System.identityHashCode(it.details())
                         == System.identityHashCode(read.getFirst().details()));
+    }
+
+    /** Ann gives Bob, in each of many calls, the promise of a list of 100 references that the owner has made. */
+    private Outcome share(String kind, long owner, int calls) {
+        script.on("objects", play -> list(play, LongStream.range(0, 100).map(_ -> play.makeObject())));
+        script.on("promises", play -> {
+            List<Act.MakePromise> made =
+                    IntStream.range(0, 100).mapToObj(_ -> play.makePromise()).toList();
+            long[] resolvers =
+                    made.stream().mapToLong(Act.MakePromise::resolver).toArray();
+            play.act(new Act.Save(play.self(), value("", resolvers)));
+            list(play, made.stream().mapToLong(Act.MakePromise::promise));
+        });
+        script.on("share", play -> times(play, () -> play.tell(play.argument(0), "given", kept(play))));
+        list = client.call(owner, value(kind));
+        client.ask(ann, "keep", list);
+        script.settle();
+
+        Outcome outcome = client.ask(ann, "share " + calls, bob);
+        script.settle();
+        return outcome;
     }
 
     /** Ann is left with a promise for Bob that has come through 400 others, each of which the finder held meanwhile. */

@@ -23,10 +23,14 @@ public final class Freight {
     /** The copy of an unresolved promise also has a ticket, and a frame that watches it. */
     private static final int WATCHED_COPY_BYTES = 600;
 
+    /** In the promise's own kernel that frame arrives at once, so its watcher is in the same batch. */
+    private static final int WATCHED_AT_HOME_BYTES = 1000;
+
     /** A path is in a frame and in the log's record of that frame. */
     private static final int PATH_COPIES = 2;
 
     private final CLists clists;
+    private final Handles handles;
     private final Pruning pruning;
     private final long holder;
     private final long mostBytes;
@@ -35,6 +39,7 @@ public final class Freight {
 
     private Freight(Protocol protocol, long holder, long mostBytes) {
         clists = protocol.clists;
+        handles = protocol.handles;
         pruning = protocol.pruning;
         this.holder = holder;
         this.mostBytes = mostBytes;
@@ -78,11 +83,17 @@ public final class Freight {
 
     private void addCopy(long name, Deque<long[]> pending) {
         Outcome outcome = Names.isPromise(name) ? clists.outcome(holder, name) : null;
-        bytes += Names.isPromise(name) && outcome == null ? WATCHED_COPY_BYTES : COPY_BYTES;
+        bytes += Names.isPromise(name) && outcome == null ? watchedBytes(name) : COPY_BYTES;
         if (outcome != null) {
             addPath(name);
             pending.add(outcome.references());
         }
+    }
+
+    /** A promise that these acts make has no entry yet. */
+    private int watchedBytes(long promise) {
+        Entry entry = clists.peek(holder, promise);
+        return entry == null || handles.isAtHome(entry.handle) ? WATCHED_AT_HOME_BYTES : WATCHED_COPY_BYTES;
     }
 
     /** A path was last pruned as its promise settled, when none of its places had retired yet. */

@@ -83,6 +83,10 @@ public final class Handles {
         return post(handle, order).fill(frame);
     }
 
+    boolean isAtHome(Handle handle) {
+        return successors.of(handle.home) == self;
+    }
+
     /** Whether an object's handle is known to follow a frame that is lost or stranded. */
     boolean isStranded(Handle handle) {
         if (abandonments.has(handle.home)) {

@@ -65,7 +65,9 @@ class FeedOfPromisesTest {
         @Override
         public Promise<Void> postRefused(int receipts) {
             Hub self = export(Hub.class, this);
-            Feed.append(postings, new Posting(Stream.generate(self::refuse).limit(receipts).toList()));
+            Feed.append(
+                    postings,
+                    new Posting(Stream.generate(self::refuse).limit(receipts).toList()));
             return Promise.done();
         }
 
