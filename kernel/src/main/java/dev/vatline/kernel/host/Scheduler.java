@@ -178,10 +178,12 @@ public final class Scheduler {
             vats.notices.pop(vat.id, vat.notices);
         }
         if (vat.isSession) {
-            if (entry.waiters().isEmpty()) {
+            boolean wasLast = entry.waiters().isEmpty();
+            // Calls that the session holds for this promise go on before its client learns the object.
+            resume(vat, ready, false);
+            if (wasLast) {
                 sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
             }
-            resume(vat, ready, false);
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);

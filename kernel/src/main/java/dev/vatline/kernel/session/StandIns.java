@@ -75,7 +75,7 @@ record StandIns(Store store, Heap heap, Continuations continuations, Protocol pr
         long name = names[0];
         long standIn = names[1];
         if (names.length > 2) {
-            protocol.sending.resolve(session, names[2], new Outcome.Reference(name));
+            release(session, name, standIn, names[2]);
             await(session, new long[] {standIn}, name, standIn);
             return;
         }
@@ -89,6 +89,19 @@ record StandIns(Store store, Heap heap, Continuations continuations, Protocol pr
     boolean isUnresolved(long session, long name) {
         Entry entry = name != Names.NONE && Names.isPromise(name) ? protocol.clists.peek(session, name) : null;
         return entry != null && entry.isUnresolved();
+    }
+
+    /** Settling it at once puts its calls into the object's fence, so whoever is given the object next follows them. */
+    private void release(long session, long name, long standIn, long resolver) {
+        long object = objectOf(session, name);
+        boolean leadsToObject = object != Names.NONE
+                && isUnresolved(session, standIn)
+                && !protocol.places.isResolved(standIn)
+                && !protocol.sending.isBroken(session, name);
+        protocol.sending.resolve(session, resolver, new Outcome.Reference(name));
+        if (leadsToObject) {
+            protocol.shortening.settleOwn(session, standIn, object);
+        }
     }
 
     private void add(long session, long name, long earlier) {
@@ -158,12 +171,13 @@ record StandIns(Store store, Heap heap, Continuations continuations, Protocol pr
         return row != null && isUnresolved(session, row.references()[0]) ? row.references()[0] : Names.NONE;
     }
 
-    /** {@link Names#NONE} for a promise that has not settled to one. */
+    /**
+     * {@link Names#NONE} for a promise that has not settled to one, and for a host. That must never have a stand-in, since only a
+     * call that is sent straight to it carries the client's grant.
+     */
     private long objectOf(long session, long name) {
-        if (!Names.isPromise(name)) {
-            return name;
-        }
-        return protocol.clists.outcome(session, name) instanceof Outcome.Reference(long object) ? object : Names.NONE;
+        Outcome outcome = Names.isPromise(name) ? protocol.clists.outcome(session, name) : new Outcome.Reference(name);
+        return outcome instanceof Outcome.Reference(long object) && !Names.isHost(object) ? object : Names.NONE;
     }
 
     private long count(long session) {

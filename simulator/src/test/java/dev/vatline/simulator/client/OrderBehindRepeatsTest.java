@@ -10,6 +10,11 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.network.Host;
@@ -17,6 +22,7 @@ import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -207,6 +213,73 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     @EnumSource(names = {"PROMISE", "SETTLED_PROMISE"})
     void aVatThatIsGivenThePromiseFollowsToo(Way way) {
         assertThat(passedAfterTheRepeat(way)).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3000})
+    void aVatThatIsGivenTheObjectFollowsCallsThatWaitedOnlyForTheRepeatsOwnPromise(int calls) {
+        Teller teller = client.await(
+                client.create("near", Teller.class, Blueprint.of(Clerk.class).onKernel(WEST)));
+        Desk first = find("ann");
+        client.await(client.once("first", () -> first.note(0)));
+        Desk desk = find("bob").next();
+        var _ = client.once("first", () -> desk.note(0));
+        for (int number = 1; number <= calls; number++) {
+            desk.tell(number);
+            var _ = desk.weigh(new byte[10_000]);
+        }
+        client.awaitSaved();
+        resolveLate();
+
+        Desk object = client.await(desk);
+        Promise<Integer> own = object.note(-1);
+        Promise<Integer> tellers = teller.noteAt(object, -2);
+
+        assertThat(List.of(client.await(own), client.await(tellers))).containsExactly(calls + 2, calls + 3);
+        assertNothingStays();
+    }
+
+    @Test
+    void aKeyThatIsReusedForALookupLeavesTheTokensLimitsOn() {
+        Grant narrow = new Grant("narrow", false, List.of("bob"));
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(
+                        new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
+        world.run(Duration.ofSeconds(1));
+        client = world.clientProcess(
+                        "narrow", "east", options -> options.named("narrow").withToken("secret"))
+                .client();
+        Desk desk = find("bob").next();
+        var _ = client.once("first", () -> desk.note(1));
+
+        var _ = client.once("first", () -> find("bob").note(1));
+        Promise<Integer> forbidden = find("ann").note(2);
+        resolveLate();
+
+        assertFails(() -> client.await(forbidden), NOT_RUN, "NotAllowed");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a session whose events are unread reads no mail, so it does not learn that a stand-in's wait is over")
+    void theyRunThoughTheirProcessDiedWithManyResultsToCome() {
+        sendOnTheSlowPromiseAndDie();
+        Desk desk = ann(Way.OBJECT);
+        Desk other = client.await(find("bob"));
+        var _ = client.once("first", () -> desk.note(1));
+        desk.tell(2);
+        Promise<Long> pending = other.pending();
+        List<Promise<Long>> results =
+                Stream.generate(() -> other.echo(pending)).limit(9000).toList();
+        client.awaitSaved();
+        process.crash();
+        operator.await(bob.decide(results.size()));
+        world.run(Duration.ofSeconds(10));
+
+        resolveLate();
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
     }
 
     @Test
