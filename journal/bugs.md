@@ -30,6 +30,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A failure was listed nowhere after `break` or `abandon`](bug-failure-unlisted-after-break-or-abandon.md)
 - [A failure went unlisted if its caller was ended while it waited](bug-ended-vats-failure-unlisted.md)
 - [A failure's text was saved once for each call that it refused](bug-failure-saved-for-each-refused-call.md)
+- [A feed stops at an entry whose promises have failed with much text (open)](bug-feed-stops-at-many-failed-promises.md)
 - [A feed whose entries held settled promises could never be read](bug-feed-of-settled-promises.md)
 - [A feed with a backlog could never be read](bug-feed-backlog.md)
 - [A feed's entry or a key's result could grow until it could not be read](bug-results-that-outgrew-an-answer.md)
@@ -96,6 +97,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A retiring kernel's clients waited for the map during a merge](bug-clients-wait-for-the-map-during-a-merge.md)
 - [A retried failure ended a live vat](bug-retry-ended-a-live-vat.md)
 - [A retry of `once` waits for a promise that only the dead process would have had decided](bug-retry-waits-for-a-dead-process.md)
+- [A reused key took a token's limits off its lookups](bug-stand-in-dropped-a-grant.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](bug-revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](bug-long-ring-of-neighbours.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](bug-rollback-lost-forms-orders-sharing.md)
@@ -113,12 +115,14 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A turn that sent or saved too many references ended its node](bug-a-turn-with-too-many-references.md)
 - [A turn that was undone counted as a look at a failed result](bug-undone-turn-counted-as-a-look.md)
 - [A turn with a large value put its vat's timers out of order](bug-held-turns-reordered-timers.md)
+- [A turn within the limit on copies filled the heap, if the promises lived in its own kernel](bug-copies-of-a-kernels-own-promises.md)
 - [A turn's garbage got it blamed for a full heap](bug-garbage-blamed-for-a-full-heap.md)
 - [A vat went back to the old version when it moved](bug-move-undid-upgrade.md)
 - [A watcher stayed for each result that was let go early](bug-watchers-of-results-let-go.md)
 - [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)
 - [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](bug-forwarded-call-said-to-have-run.md)
 - [After a long outage, a cluster that carried its load never caught up](bug-no-recovery-after-a-long-outage.md)
+- [After a repeat, a vat's call overtook the client's earlier ones](bug-fork-overtook-a-stand-in.md)
 - [After a restart, a call overtook the repeated `once` before it](bug-call-overtook-a-repeat.md)
 - [After a rollback a feed dropped components, and parked its object](bug-feed-after-rollback.md)
 - [After a second `abandon`, frames went round two kernels for ever](bug-frames-circled-after-a-second-loss.md)
@@ -190,6 +194,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Retried failures ran out of order after a move](bug-retries-out-of-order-after-move.md)
 - [RocksDB could be closed under a live iterator](bug-cursor-outlived-rocksdb.md)
 - [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
+- [Saved calls behind a repeat wait for the next process](bug-stand-in-waits-for-a-dead-reader.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)

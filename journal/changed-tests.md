@@ -386,3 +386,20 @@ A model that wrote neither read both.
 |---|---|---|
 | `VersionsTest`: a field replaced by a table of another name | It parks only if the object has saved its tables' names | The old row also parked a release's sound objects, so it was wrong for them. For others the assertion is kept. |
 | The random runs' recorder | A lost kernel's steps come from its leader of the highest term, and not from the last to open it | The old rule trusted a deposed leader's rows. No check was removed. |
+
+## Changes that came with the testers' finds
+
+Each was read by a model that did not write it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SavedReplicasTest`: two tests of older keys | Replaced by `SavedKeysTest`, on a folder that the second release wrote | One demanded a wrong answer. As strict |
+| `FirstValuesTest`, `RollbacksTest.soItDoesAfterARemoval`, `CapsTest.aReferenceToItselfInARow*` | Layouts that cannot be told from an initializer now demand a refusal. The second uses the real registry, as `FirstReleaseOrdersTest` | As strict |
+| `MovesTest`, `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `SavedCluster` | Their old set-ups are now called off or refused, so they reach the same states another way | Each still fails without its own fix |
+| `LossOfARetiringKernelTest.twoNodes*`, `RetirementTest.aRegionThatIsCutOff*`, `LongPathsTest`, `RunAheadTest` | They follow the move before each merge. The second had been expected to fail, and did so for the wrong reason | As strict |
+| `AbsentFounderTest.untilThenAnOverride*` | Deleted | It asserted the wait that is gone. The same fault is still tested |
+| `OpenBugsTest.aVatThatMakes*`, `CulpritsTest.aRetryRunsThough*` | The first failed for the wrong reason, and now has a control. The second's clock was frozen | As strict |
+| `MapInTwoRegionsTest.noChangeIsConfirmed*` | It also checks whether the token exists | Stricter |
+| `BlobsTest.manyEqualArrays*` | Equal arrays may now share a blob | The same size and limit |
+| The audit's check of logs | With twins, it allows the line that twins must log | Only in that setting |
+| `HeapBlameTest.aTurnThatKeeps*` | Its turn has no budget. The watchdog once stopped it for filling the heap, rightly, before the test had measured it | The same heap and assertions |

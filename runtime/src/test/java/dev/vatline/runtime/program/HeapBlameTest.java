@@ -37,12 +37,15 @@ class HeapBlameTest implements RunningTurns.Slate {
         assertThat(running.all().getFirst().mayHaveKeptBytes()).isLessThan(HEAP_BYTES / 4);
     }
 
-    /** The heap is looked at after every round, which is as kind to the turn as it can be. */
+    /**
+     * The heap is looked at after every round, which is as kind to the turn as it can be. The turn has no budget, or the
+     * watchdog might rightly stop it first.
+     */
     @Test
     void aTurnThatKeepsWhatItAllocatesIsBlamedBeforeTheHeapIsFull() {
         List<byte[]> kept = new ArrayList<>();
         System.gc();
-        run(() -> {
+        runUnwatched(() -> {
             Runtime jvm = Runtime.getRuntime();
             for (int round = 0; round < 32; round++) {
                 System.gc();
@@ -60,13 +63,19 @@ class HeapBlameTest implements RunningTurns.Slate {
     }
 
     private void run(Runnable body) {
+        runUnwatched(() -> {
+            Meter.current().start(TurnBudget.CLASS_PATH.withTime(Duration.ofMinutes(1)));
+            try {
+                body.run();
+            } finally {
+                Meter.current().end();
+            }
+        });
+    }
+
+    private void runUnwatched(Runnable body) {
         new Bench(new Culprits(running).around(_ -> {
-                    Meter.current().start(TurnBudget.CLASS_PATH.withTime(Duration.ofMinutes(1)));
-                    try {
-                        body.run();
-                    } finally {
-                        Meter.current().end();
-                    }
+                    body.run();
                     return new Turn(List.of(), Outcome.Data.NOTHING);
                 })::run)
                 .call(4, "run");
