@@ -17,4 +17,6 @@ A turn that saves a wrapper of a part of another field now fails.
 **Still open.** A sublist, a key set, or a wrapper of an `EnumSet`, a `TreeSet` or a library's collection does not show what is behind it. A turn that saves one still tries the object's other collections, so on the class path it can empty a
 constant among them for a moment, or for good if two threads do so at once. Constants made by `List.of` or `copyOf` are safe, and a deployed program cannot store any other.
 
+[More views are missed, and one turn is still refused.](bug-views-that-look-like-owners.md)
+
 **Test.** `ViewsTest`, of which `norIsItBesideAPart*` is expected to fail.

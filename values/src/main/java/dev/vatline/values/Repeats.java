@@ -28,8 +28,10 @@ public final class Repeats {
     private static final ClassValue<Boolean> MAY_BE_VIEW = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return type.getName()
-                    .matches("java\\.util\\.(?!ImmutableCollections|Collections\\$(Empty|Singleton|Copies))\\w+\\$.*");
+            return type.getName().equals("java.util.ReverseOrderDequeView")
+                    || type.getName()
+                            .matches(
+                                    "java\\.util\\.(?!ImmutableCollections|Collections\\$(Empty|Singleton|Copies))\\w+\\$.*");
         }
     };
 

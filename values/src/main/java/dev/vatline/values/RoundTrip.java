@@ -27,6 +27,7 @@ import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a value which has been written would be read back the same, as its declared type. */
@@ -49,13 +50,21 @@ public final class RoundTrip {
         protected Boolean computeValue(Class<?> type) {
             return type.getClassLoader() != null
                     && (Arrays.stream(type.getDeclaredMethods())
-                                    .map(Method::getName)
-                                    .anyMatch(BEHAVIOUR::contains)
+                                    .anyMatch(method -> BEHAVIOUR.contains(method.getName()) && overrides(method))
                             || get(type.getSuperclass()));
         }
     };
 
     private RoundTrip() {}
+
+    /** An override that takes narrower types has a bridge, which takes those of the JDK's method. */
+    private static boolean overrides(Method method) {
+        return Stream.<Class<?>>iterate(method.getDeclaringClass(), Objects::nonNull, Class::getSuperclass)
+                .filter(type -> type.getClassLoader() == null)
+                .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+                .anyMatch(inherited -> inherited.getName().equals(method.getName())
+                        && Arrays.equals(inherited.getParameterTypes(), method.getParameterTypes()));
+    }
 
     /** Throws a {@link ValueException} if not. Writing comes first, since it refuses a value that contains itself. */
     public static void require(@Nullable Object value, Shape shape) {

@@ -250,6 +250,23 @@ class SavedValuesTest {
                             return size() > 2;
                         }
                     };
+                case "overloading" ->
+                    map = new LinkedHashMap<>() {
+                        {
+                            put("m", 2L, 3L);
+                        }
+
+                        private void put(String key, long count, long price) {
+                            put(key, count * price);
+                        }
+                    };
+                case "overriding" ->
+                    map = new LinkedHashMap<>() {
+                        @Override
+                        public Long put(String key, Long value) {
+                            return super.put(key.strip(), value);
+                        }
+                    };
                 case "plainSubclass" -> map = new LinkedHashMap<>(Map.of("m", 1L)) {};
                 case "sendChanged" -> {
                     var _ = export(Script.class, this).answer(List.of(new Cents(1)));
@@ -347,6 +364,13 @@ class SavedValuesTest {
         assertThat(bench.ask(store, "run", "showWrappers"))
                 .isEqualTo("[Guarded[items=[h]], Guarded[items=[]]] Rules[names=[m]] [[h]] {m=[5]}");
         assertThat(bench.ask(store, "run", "plainSubclass")).isEqualTo("done");
+    }
+
+    @Test
+    void aSubclassMayOverloadWhatItMayNotOverride() {
+        assertThat(bench.ask(store, "run", "overloading")).isEqualTo("done");
+        assertThatThrownBy(() -> bench.ask(store, "run", "overriding"))
+                .hasMessageContaining("without the methods that it overrides");
     }
 
     @Test

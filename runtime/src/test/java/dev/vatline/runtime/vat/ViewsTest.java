@@ -9,12 +9,17 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.Bench;
 import dev.vatline.wire.Act;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -47,12 +52,15 @@ class ViewsTest {
         }
     }
 
-    @SuppressWarnings("UnusedVariable") // The runtime reads its fields, to save them.
+    @SuppressWarnings({"UnusedVariable", "JdkObsolete"}) // The runtime saves its fields, and a LinkedList is a value.
     static final class Shop extends Durable<Steps> implements Script, Steps {
         private static final List<String> PLANS = new ArrayList<>(List.of("free", "paid"));
 
         private final Table<Long, List<String>> pages = table();
         private List<String> history = new ArrayList<>(List.of("a", "b", "c"));
+        private Deque<String> queue = new ArrayDeque<>(List.of("a", "b"));
+        private final NavigableSet<String> sorted = new TreeSet<>(List.of("a", "m"));
+        private final String[] array = {"a"};
         private Order last;
         private Index index;
         private Collection<String> other;
@@ -78,6 +86,19 @@ class ViewsTest {
                     case "tail" -> other = new TreeSet<String>().tailSet("m");
                     case "part" -> other = history.subList(1, 3);
                     case "wrappedPart" -> other = Collections.unmodifiableList(history.subList(1, 3));
+                    case "linked" -> queue = new LinkedList<>(queue);
+                    case "reversed" -> other = queue.reversed();
+                    case "reversedCopy" -> other = new ArrayDeque<>(queue).reversed();
+                    case "range" -> other = sorted.tailSet("c");
+                    case "asList" -> other = Arrays.asList(array);
+                    case "childWithQueue" -> {
+                        Shop made = child(new ArrayList<>());
+                        made.queue = queue;
+                        child = made;
+                    }
+                    case "other" -> {
+                        return Promise.of(other + " " + queue);
+                    }
                     case "step" -> later().bid(Collections.synchronizedMap(new TreeMap<>(Map.of(200L, "b"))));
                     case "page" -> {
                         return Promise.of(String.valueOf(pages.get(1L)));
@@ -157,6 +178,42 @@ class ViewsTest {
     })
     void aPartOfAListInTheSameObjectIsRefused(String script) {
         assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageContaining("is a view of");
+    }
+
+    @Test
+    void soIsAReversedDeque() {
+        aPartOfAListInTheSameObjectIsRefused("reversed");
+        bench.ask(shop, "run", "reversedCopy");
+        assertThat(bench.ask(shop, "run", "other")).isEqualTo("[b, a] [a, b]");
+    }
+
+    @Test
+    @ExpectedToFail("it is a TreeSet too, and is taken to own its items")
+    void soIsARangeOfATreeSet() {
+        aPartOfAListInTheSameObjectIsRefused("range");
+    }
+
+    @Test
+    @ExpectedToFail("it is a LinkedList too, and is taken to own its items")
+    void soIsAReversedLinkedList() {
+        aPartOfAListInTheSameObjectIsRefused("linked reversed");
+    }
+
+    @Test
+    @ExpectedToFail("it is taken to own its items, and an array's size cannot be changed for a trial")
+    void soIsAnArrayAsAList() {
+        aPartOfAListInTheSameObjectIsRefused("asList");
+    }
+
+    @Test
+    void aNewObjectCanHaveAPartOfItsMakersListAndShareSomethingElse() {
+        assertThat(bench.ask(shop, "run", "childWithQueue")).isEqualTo("done");
+    }
+
+    @Test
+    @ExpectedToFail("the maker's trial breaks the part, which then cannot show that it is not of what they share")
+    void evenIfItsMakerSavesAPartOfSomeOtherList() {
+        assertThat(bench.ask(shop, "run", "partOfACopy childWithQueue")).isEqualTo("done");
     }
 
     @Test
