@@ -31,7 +31,8 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
             if (isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its node is being removed"));
             }
-            if (!isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
+            // A move that waits for a silent node would never end, so it is overtaken.
+            if (!isKeepers && (seat.leaving().isEmpty() || !roll.isPresent(node)) && hasNoSuccessorNearby(seat, node)) {
                 List<String> free = emptiestFirst.stream()
                         .filter(other -> mayFollowFrom(draft, seat, node, other))
                         .toList();

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.map.Amender.Objection;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -16,10 +17,11 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
     boolean arrange(Retiree retiree) throws Objection {
         Seat seat = draft.kernels().get(retiree.kernel());
         Seat heir = draft.kernels().get(retiree.heir());
-        if (!seat.leaving().isEmpty() || !heir.leaving().isEmpty()) {
+        if ((!seat.leaving().isEmpty() && !isStranded(seat, heir))
+                || !heir.leaving().isEmpty()) {
             throw new Objection("a replica is moving");
         }
-        List<Integer> leaving = seat.replicas().stream()
+        List<Integer> leaving = seat.holders().stream()
                 .filter(node -> !heir.replicas().contains(node))
                 .toList();
         if (leaving.isEmpty()) {
@@ -70,6 +72,15 @@ record Lodgings(CharterDraft draft, CheckIns roll) {
     boolean isTied(int kernel) {
         return draft.retirees.values().stream()
                 .anyMatch(retiree -> (retiree.kernel() == kernel || retiree.heir() == kernel) && isLodged(retiree));
+    }
+
+    /** Whether a spread kernel's move waits for a silent node that is being removed, and that its heir does not have. */
+    private boolean isStranded(Seat seat, Seat heir) {
+        return draft.layout.placement() == Placement.SPREAD
+                && seat.replicas().stream()
+                        .anyMatch(node -> !roll.isPresent(node)
+                                && draft.nodes.get(node).standing() != Standing.ACTIVE
+                                && !heir.replicas().contains(node));
     }
 
     private boolean isLodged(Retiree retiree) {

@@ -75,6 +75,33 @@ class SpreadRetirementTest {
         assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
+    /** Both one of the south's own kernels and the followers of others are on their way from one node there to the other. */
+    @Test
+    void soCanOneThatIsLostWhileReplicasMoveWithinIt() {
+        start(2, "east", "west", "south", "north");
+        List<Integer> kernels = kernelsOf("south");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", kernels.getFirst()));
+        assertThat(client.await(tally.count(1))).isOne();
+        assertThat(drain("south-0")).isEqualTo(new AdminReply.Done());
+        world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
+        world.node("south-0").destroy();
+        world.node("south-1").destroy();
+        world.run(Duration.ofSeconds(15));
+        assertThat(List.of(0, kernels.getFirst()))
+                .noneMatch(kernel -> world.map().kernel(kernel).leaving().isEmpty());
+        operator.amend(new Amendment.Retire(kernels, "east"));
+
+        assertThat(drain("south-1")).isEqualTo(new AdminReply.Done());
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(kernels).allMatch(map::isRetired);
+        assertThat(List.of("south-0", "south-1")).allMatch(map::hasRemoved);
+        assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
+    }
+
     /** The heir has a follower in the kernel's own region, or none. */
     @ParameterizedTest
     @CsvSource({"1, east", "2, east", "2, west"})
