@@ -196,6 +196,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat wait for the next process](bug-stand-in-waits-for-a-dead-reader.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
+- [Some views were saved as copies, and two harmless values were refused](bug-views-that-look-like-owners.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
 - [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
@@ -222,6 +223,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Under `spread`, a kernel that was kept stayed in its heir's region](bug-kept-kernel-stayed-abroad.md)
 - [Under `spread`, a lost region could not be given up](bug-lost-region-never-retired.md)
 - [Under `spread`, a region could never be drained](bug-spread-region-never-drained.md)
+- [Under `spread`, a region that was lost during a move within it could not be given up](bug-region-lost-during-a-move.md)
 - [Unread answers of many tokens could fill a node's heap](bug-each-token-had-an-answer-beyond-the-budget.md)
 - [Unused POST tickets outlasted keys and sessions](bug-audit-counts-tickets.md)
 - [Vats moved while `abandon` repaired](bug-moves-during-repairs.md)

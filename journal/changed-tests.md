@@ -397,6 +397,7 @@ Each was read by a model that did not write it.
 | `FirstValuesTest`, `RollbacksTest.soItDoesAfterARemoval`, `CapsTest.aReferenceToItselfInARow*` | Layouts that cannot be told from an initializer now demand a refusal. The second uses the real registry, as `FirstReleaseOrdersTest` | As strict |
 | `MovesTest`, `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `SavedCluster` | Their old set-ups are now called off or refused, so they reach the same states another way | Each still fails without its own fix |
 | `LossOfARetiringKernelTest.twoNodes*`, `RetirementTest.aRegionThatIsCutOff*`, `LongPathsTest`, `RunAheadTest` | They follow the move before each merge. The second had been expected to fail, and did so for the wrong reason | As strict |
+| `FirstValuesTest`: a sleeper's `Optional` that only the constructor sets | It is empty, where it was parked. The ambiguous form must still park | As strict |
 | `AbsentFounderTest.untilThenAnOverride*` | Deleted | It asserted the wait that is gone. The same fault is still tested |
 | `OpenBugsTest.aVatThatMakes*`, `CulpritsTest.aRetryRunsThough*` | The first failed for the wrong reason, and now has a control. The second's clock was frozen | As strict |
 | `MapInTwoRegionsTest.noChangeIsConfirmed*` | It also checks whether the token exists | Stricter |
