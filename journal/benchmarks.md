@@ -121,3 +121,8 @@ It times `far` chains under the peak mix, at 55% of the capacity that it first m
 `recovery_s` runs from the fault's end until, for 5 s, 49 chains in 50 are within 1.2 times the p99 before. `rejoin_s` and `leading_s` run until the node's
 replicas are ready, and until it leads again. `elections` counts the kernels' new terms, hand-overs included. `backlog_goodput_share` is the node's turns a
 second while it recovers, over those before.
+
+## What the fixes from 5f1e38c0 to 565537bf cost
+
+`taskset -c 0-3 ./vatline bench calls` on an otherwise idle AMD EPYC, in three alternating runs, gave 175, 196 and 168 thousand calls a second before, and 182, 161 and 168 thousand after.
+The runs differ more than the builds do, so a cost of up to a tenth would not show.
