@@ -34,5 +34,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Founding | If an absent founder's vote cannot be taken within 5 s, its kernel starts anyway, and needs an `override` if it loses a disk in its first seconds. |
 | Drains | After `abandon`, `nodes drain` can choose a kernel that cannot be retired, and then waits for ever. `--keep-kernels` avoids it. Under `spread`, a healthy node's drain waits while another member of its kernels is silent, until that is drained too. |
 | Moves of replicas | One that a second has overtaken cannot go back from wrong folders, and waits until they are mended. If a fourth region dies while another's last node is drained into it, draining the dead node would be refused. |
+| Temporary clusters | Once, on a crowded machine, a test cluster's `nodes` folder was not empty when it was deleted, though its nodes had been killed. The writer was not found. That now logs a warning, and a later run deletes the rest. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. |

@@ -3,6 +3,7 @@ package dev.vatline.cluster;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -37,7 +38,7 @@ final class RunFolders {
 
     static void dispose(Path folder, boolean keep) {
         if (!keep) {
-            Folders.delete(folder);
+            delete(folder);
             return;
         }
         Path kept = folder.resolveSibling("kept-" + folder.getFileName());
@@ -46,6 +47,18 @@ final class RunFolders {
             LOG.info("The cluster's logs and data are in {}", kept);
         } catch (IOException failure) {
             throw new UncheckedIOException("cannot keep " + folder + ": " + failure, failure);
+        }
+    }
+
+    /** Whatever is left is abandoned once this process has ended, and a later run deletes it. */
+    private static void delete(Path folder) {
+        try {
+            Folders.delete(folder);
+        } catch (UncheckedIOException failure) {
+            if (!(failure.getCause() instanceof DirectoryNotEmptyException)) {
+                throw failure;
+            }
+            LOG.warn("Something wrote in a stopped cluster's folder: {}", failure.getMessage());
         }
     }
 
