@@ -155,10 +155,12 @@ public final class LocalNode {
     public synchronized void kill() {
         releaseBrake();
         process().ifPresent(found -> {
+            List<ProcessHandle> trials = found.children().toList();
             found.destroyForcibly();
             if (!Tools.await(KILL_PATIENCE, () -> ProcessFacts.hasEnded(found))) {
                 throw new IllegalStateException(name() + " (process " + found.pid() + ") did not end when killed");
             }
+            awaitEnd(trials);
         });
         if (child != null) {
             child.onExit().join();
@@ -173,8 +175,10 @@ public final class LocalNode {
             resume();
         }
         process().ifPresent(found -> {
+            List<ProcessHandle> trials = found.children().toList();
             found.destroy();
             Tools.await(STOP_PATIENCE, () -> ProcessFacts.hasEnded(found));
+            awaitEnd(trials);
         });
         kill();
     }
@@ -263,6 +267,11 @@ public final class LocalNode {
     private boolean isListening() {
         requireRunning();
         return !isRunning() || Ports.answers(address);
+    }
+
+    /** A node that has just started has a process that tries its data folder, and writes there until it is done. */
+    private static void awaitEnd(List<ProcessHandle> trials) {
+        Tools.await(KILL_PATIENCE, () -> trials.stream().allMatch(ProcessFacts::hasEnded));
     }
 
     private void releaseBrake() {

@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
@@ -23,7 +26,9 @@ import org.slf4j.LoggerFactory;
  * otherwise learn under load. That runs in a process of its own, since the library would stay in an idle node's memory.
  */
 public final class CheckpointTrial {
-    private static final String FOLDER = "trial";
+    /** Each process has its own folder, since one that a killed node started may still run. Earlier releases had one. */
+    private static final Pattern FOLDER = Pattern.compile("trial(?:-([0-9]{1,18}))?");
+
     private static final int EXIT_DISK_FAILED = 74;
 
     private final Path data;
@@ -87,13 +92,32 @@ public final class CheckpointTrial {
         }
     }
 
-    private static void run(RealDisk data) {
-        data.delete(FOLDER);
-        try (Checkpoint checkpoint = new RocksCheckpoints().open(data.folder(FOLDER))) {
+    static void run(RealDisk data) {
+        String own = "trial-" + ProcessHandle.current().pid();
+        data.list().stream()
+                .filter(name -> name.equals(own) || isLeftOver(name))
+                .forEach(data::delete);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(makeIn(data, own))) {
             checkpoint.write(List.of(Mark.origin(List.of(0)).toCell()));
             Mark.of(checkpoint);
         } finally {
-            data.delete(FOLDER);
+            data.delete(own);
+        }
+    }
+
+    private static boolean isLeftOver(String name) {
+        Matcher folder = FOLDER.matcher(name);
+        return folder.matches()
+                && (folder.group(1) == null
+                        || ProcessHandle.of(Long.parseLong(folder.group(1))).isEmpty());
+    }
+
+    /** Unlike {@link RealDisk#folder}, this does not bring back a data folder that has been deleted. */
+    private static RealDisk makeIn(RealDisk data, String name) {
+        try {
+            return new RealDisk(Files.createDirectory(data.path().resolve(name)));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot make a folder in " + data + ": " + e, e);
         }
     }
 
