@@ -14,9 +14,6 @@ Found by: an independent tester (a model), on real nodes, by running the same pr
 **Cost.** An object with a wrapper in its fields opens an `ObjectOutputStream` in each turn, which was not benchmarked. One with a record that makes a view of its own component is read and written once more.
 A turn that saves a wrapper of a part of another field now fails.
 
-**Still open.** A sublist, a key set, or a wrapper of an `EnumSet`, a `TreeSet` or a library's collection does not show what is behind it. A turn that saves one still tries the object's other collections, so on the class path it can empty a
-constant among them for a moment, or for good if two threads do so at once. Constants made by `List.of` or `copyOf` are safe, and a deployed program cannot store any other.
+The search itself could still empty a constant, and [has been replaced](bug-check-for-views-emptied-a-constant.md), with the stream.
 
-[More views are missed, and one turn is still refused.](bug-views-that-look-like-owners.md)
-
-**Test.** `ViewsTest`, of which `norIsItBesideAPart*` is expected to fail.
+**Test.** `ViewsTest`.

@@ -10,7 +10,7 @@ Found by: an independent tester (a model), on real nodes.
 | A `LinkedHashMap` with `removeEldestEntry` lost its bound. | Any subclass was saved as a plain map. | One that overrides `add`, `contains`, `get`, `put` or `removeEldestEntry` fails the turn. |
 
 **Left as they are.** A null `Optional` is read as an empty one: programs leave such fields with no initializer, and rely on it. A library's own collection is read as a plain one, since no test tells an
-`ImmutableList` from one with rules of its own. The manual now says both. A wrapped `EnumMap` is read in the order that it had, and does not sort what is added later.
+`ImmutableList` from one with rules of its own. The manual now says both. [More rules were hidden by wrappers.](bug-wrappers-hid-rules.md)
 
 **Cost.** Each record that is sent is constructed once more, and its collections are copied to see whether that changed them. Turns that did any of the three refused things now fail.
 

@@ -2,7 +2,6 @@ package dev.vatline.values;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -13,27 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.Vector;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what is written twice in one value, and could be changed: a collection, an array, or a record with one inside.
- * Each place still gets the whole of it, so only {@link SharedValues} needs to know.
+ * Each place still gets the whole of it, so only {@link SharedValues} needs to know. It also finds views of what is written.
  */
 public final class Repeats {
-    private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
+    /** Both were written, and the first follows the second. */
+    public record View(Object view, Object shown) {}
 
     /** An object's first identity hash costs more than a search of this many. */
     private static final int MOST_SEARCHED = 16;
-
-    private static final ClassValue<Boolean> MAY_BE_VIEW = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return type.getName().equals("java.util.ReverseOrderDequeView")
-                    || type.getName()
-                            .matches(
-                                    "java\\.util\\.(?!ImmutableCollections|Collections\\$(Empty|Singleton|Copies))\\w+\\$.*");
-        }
-    };
 
     private record Written(Object value, int offset) {}
 
@@ -42,10 +36,10 @@ public final class Repeats {
     private final List<List<Integer>> pairs = new ArrayList<>();
     private int mutableCount;
     private final List<Object> containers = new ArrayList<>();
-    private final List<Object> views = new ArrayList<>();
+    private final List<Object> mayBeViews = new ArrayList<>();
 
-    /** Whether it is an array, or one of the JDK's collections that owns its items and can be changed. */
-    public static boolean isMutable(Object value) {
+    /** Whether it is an array, or one of the JDK's collections that can be changed, and whose class is not only for views. */
+    static boolean isMutable(Object value) {
         return value instanceof ArrayList
                 || value instanceof HashMap
                 || value instanceof HashSet
@@ -55,17 +49,33 @@ public final class Repeats {
                 || value instanceof LinkedList
                 || value instanceof EnumMap
                 || value instanceof EnumSet
-                || value.getClass() == ARRAY_AS_LIST
-                || value.getClass().isArray();
+                || value.getClass() == Views.ARRAY_AS_LIST
+                || value.getClass().isArray()
+                || value instanceof ConcurrentHashMap
+                || value instanceof ConcurrentSkipListMap
+                || value instanceof CopyOnWriteArrayList
+                || value instanceof Vector;
     }
 
-    /** The collections, maps and arrays that can be changed, each after those that are inside it. */
-    public List<Object> containers() {
-        return containers;
-    }
-
-    /** Those of the JDK's collections and maps that may only show another. */
-    public List<Object> views() {
+    /** Each place where a view was written of something that can change, and that was written too. */
+    @SuppressWarnings("ReferenceEquality")
+    public List<View> views() {
+        if (mayBeViews.isEmpty()) {
+            return List.of();
+        }
+        IdentityHashMap<Object, Object> owners = new IdentityHashMap<>();
+        containers.forEach(container -> owners.put(container, container));
+        containers.forEach(container -> owners.putIfAbsent(Views.storeOf(container), container));
+        List<View> views = new ArrayList<>();
+        for (Object view : mayBeViews) {
+            for (Object behind = Views.behind(view); behind != null; behind = Views.behind(behind)) {
+                Object owner = owners.get(behind);
+                if (owner != null && owner != view) {
+                    views.add(new View(view, owner));
+                    break;
+                }
+            }
+        }
         return views;
     }
 
@@ -80,14 +90,18 @@ public final class Repeats {
 
     /** A record counts too, since its constructor may copy what it is read with. */
     void written(Object value, int offset, int mutableCountBefore) {
-        if (value instanceof Record ? mutableCount > mutableCountBefore : isMutable(value)) {
-            int repeated = pairs.size();
-            note(value, offset);
-            if (pairs.size() == repeated && !(value instanceof Record)) {
-                containers.add(value);
+        if (value instanceof Record) {
+            if (mutableCount > mutableCountBefore) {
+                note(value, offset);
             }
-        } else if (MAY_BE_VIEW.get(value.getClass())) {
-            views.add(value);
+            return;
+        }
+        if (isMutable(value) || isMutable(Views.unwrapped(value))) {
+            note(value, offset);
+            containers.add(value);
+        }
+        if (Views.behind(value) != null) {
+            mayBeViews.add(value);
         }
     }
 

@@ -42,7 +42,18 @@ public final class RoundTrip {
             BigDecimal.class,
             byte[].class);
 
-    private static final Set<String> BEHAVIOUR = Set.of("add", "contains", "get", "put", "removeEldestEntry");
+    private static final Set<String> BEHAVIOUR = Set.of(
+            "add",
+            "addFirst",
+            "addLast",
+            "contains",
+            "get",
+            "offer",
+            "offerFirst",
+            "offerLast",
+            "push",
+            "put",
+            "removeEldestEntry");
 
     /** Whether a class extends one of the JDK's collections to change what it keeps or finds. */
     private static final ClassValue<Boolean> HAS_RULES = new ClassValue<>() {
@@ -162,10 +173,15 @@ public final class RoundTrip {
     }
 
     private static void requireNoRulesOfItsOwn(Object collection) {
-        Class<?> type = collection.getClass();
-        if (type.getClassLoader() != null && Repeats.isMutable(collection) && HAS_RULES.get(type)) {
+        Object inside = Views.unwrapped(collection);
+        Class<?> type = inside.getClass();
+        if (type.getClassLoader() != null && Repeats.isMutable(inside) && HAS_RULES.get(type)) {
             throw ValueException.unsupported("this " + type.getName()
                     + " would come back as a plain collection, without the methods that it overrides");
+        } else if (inside instanceof IdentityHashMap || inside instanceof WeakHashMap) {
+            throw wouldChange(inside, "use a HashMap");
+        } else if (inside instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
+            throw wouldChange(inside, "it would stop following the order of access, so remove and put a key instead");
         }
     }
 
@@ -185,11 +201,6 @@ public final class RoundTrip {
 
     private static void entries(Map<?, ?> map, Shape key, Shape value) {
         requireNoRulesOfItsOwn(map);
-        if (map instanceof IdentityHashMap || map instanceof WeakHashMap) {
-            throw wouldChange(map, "use a HashMap");
-        } else if (map instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
-            throw wouldChange(map, "it would stop following the order of access, so remove and put a key instead");
-        }
         requireDistinct(map.keySet(), map instanceof SortedMap, key);
         map.forEach((itsKey, itsValue) -> {
             require(itsKey, key);
@@ -197,17 +208,9 @@ public final class RoundTrip {
         });
     }
 
-    /** The class does not say, so this tries it: on a copy, if the map has too few keys to show an order. */
-    @SuppressWarnings({"unchecked", "ReferenceEquality", "NonApiType"})
+    @SuppressWarnings("NonApiType")
     public static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
-        LinkedHashMap<Object, Object> tried = (LinkedHashMap<Object, Object>) (map.size() < 2 ? map.clone() : map);
-        if (map.size() < 2) {
-            tried.put(RoundTrip.class, "");
-            tried.put(Shape.class, "");
-        }
-        Object first = tried.sequencedKeySet().getFirst();
-        var _ = tried.get(first);
-        return tried.sequencedKeySet().getFirst() != first;
+        return Views.isInAccessOrder(map);
     }
 
     /** Items that were changed inside a set can have become equal, or have left their order. */

@@ -259,7 +259,7 @@ public final class ValueWriter {
         } else if (items instanceof Set<?> set && isWrapper(set) && isSortedInside(set)) {
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (items instanceof Set) {
-            out.head(Cbor.TAG, items instanceof EnumSet ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
+            out.head(Cbor.TAG, isByEnum(items) ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
         }
         int unwritten = items.size();
         startList(unwritten);
@@ -280,7 +280,7 @@ public final class ValueWriter {
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
         } else if (isWrapper(map) && isSortedInside(map.keySet())) {
             out.head(Cbor.TAG, Cbor.SORTED_TAG);
-        } else if (map instanceof EnumMap) {
+        } else if (isByEnum(map)) {
             out.head(Cbor.TAG, Cbor.BY_ENUM_TAG);
         } else if (!byName) {
             out.head(Cbor.TAG, Cbor.UNORDERED_TAG);
@@ -297,6 +297,11 @@ public final class ValueWriter {
             unwritten--;
         }
         endList(unwritten);
+    }
+
+    private static boolean isByEnum(Object collection) {
+        Object inside = isWrapper(collection) ? Views.unwrapped(collection) : collection;
+        return inside instanceof EnumSet || inside instanceof EnumMap;
     }
 
     private static boolean isWrapper(Object collection) {

@@ -82,8 +82,8 @@ public final class SavedState {
             requireShared(state, shared, object.type(), scope);
         }
         Repeats written = noted[0];
-        if (written != null && !written.views().isEmpty()) {
-            scope.views().add(object, written, () -> readBack(state, object.type(), scope));
+        if (written != null) {
+            LiveViews.requireNone(object, written, () -> readBack(state, object.type(), scope));
         }
         return state;
     }

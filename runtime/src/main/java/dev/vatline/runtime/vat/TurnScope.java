@@ -55,7 +55,6 @@ public final class TurnScope implements Scope {
     private String method = "";
     private boolean isOver;
     private @Nullable RowCopies copies;
-    private @Nullable LiveViews views;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
     private boolean isSortedInEveryVersion;
@@ -311,13 +310,6 @@ public final class TurnScope implements Scope {
         return copies;
     }
 
-    LiveViews views() {
-        if (views == null) {
-            views = new LiveViews();
-        }
-        return views;
-    }
-
     KeptComponents kept() {
         return kept;
     }
@@ -381,9 +373,6 @@ public final class TurnScope implements Scope {
                     step.save();
                 }
             }
-        }
-        if (views != null) {
-            views.requireNone();
         }
         return acts;
     }

@@ -355,7 +355,7 @@ class SavedValuesTest {
     }
 
     @Test
-    void aWrapperOfWhatNothingElseHoldsIsSavedAndItsTrialLeavesNoTrace() {
+    void aWrapperOfWhatNothingElseHoldsIsSavedAsItIs() {
         Turn turn = bench.call(store, "run", "ownWrappers");
 
         assertThat(PlainValues.of(Bench.acts(turn, Act.Await.class).getFirst().message())

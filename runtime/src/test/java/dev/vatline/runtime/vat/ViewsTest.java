@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for views refuses those that would stop following, and harms nothing else. */
 class ViewsTest {
@@ -163,7 +162,6 @@ class ViewsTest {
     }
 
     @Test
-    @ExpectedToFail("a sublist does not show what is behind it, so all of the object's collections are tried")
     void norIsItBesideAPartOfSomeOtherList() {
         aConstantInAFieldIsNotTouched("partOfACopy");
     }
@@ -188,19 +186,16 @@ class ViewsTest {
     }
 
     @Test
-    @ExpectedToFail("it is a TreeSet too, and is taken to own its items")
     void soIsARangeOfATreeSet() {
         aPartOfAListInTheSameObjectIsRefused("range");
     }
 
     @Test
-    @ExpectedToFail("it is a LinkedList too, and is taken to own its items")
     void soIsAReversedLinkedList() {
         aPartOfAListInTheSameObjectIsRefused("linked reversed");
     }
 
     @Test
-    @ExpectedToFail("it is taken to own its items, and an array's size cannot be changed for a trial")
     void soIsAnArrayAsAList() {
         aPartOfAListInTheSameObjectIsRefused("asList");
     }
@@ -211,7 +206,6 @@ class ViewsTest {
     }
 
     @Test
-    @ExpectedToFail("the maker's trial breaks the part, which then cannot show that it is not of what they share")
     void evenIfItsMakerSavesAPartOfSomeOtherList() {
         assertThat(bench.ask(shop, "run", "partOfACopy childWithQueue")).isEqualTo("done");
     }

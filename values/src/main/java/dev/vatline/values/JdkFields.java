@@ -1,0 +1,61 @@
+package dev.vatline.values;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the private fields of the JDK's collections, and cannot write them. No method says what is behind a view, and the only other way
+ * to learn it is to change a collection that other threads may be using.
+ */
+final class JdkFields {
+    private JdkFields() {}
+
+    /** Empty if this JDK does not allow it. A value is then saved without the check that needed the field. */
+    static Optional<MethodHandle> getter(Class<?> owner, String name) {
+        try {
+            Field field = owner.getDeclaredField(name);
+            Lookup lookup = field.trySetAccessible() ? MethodHandles.lookup() : lookupIn(owner);
+            return Optional.of(lookup.unreflectGetter(field).asType(MethodType.genericMethodType(1)));
+        } catch (ReflectiveOperationException | RuntimeException error) {
+            System.getLogger(JdkFields.class.getName())
+                    .log(
+                            System.Logger.Level.WARNING,
+                            "{0} will be saved unchecked. Start Java with --add-opens java.base/{1}=ALL-UNNAMED ({2})",
+                            owner.getName(),
+                            owner.getPackageName(),
+                            error);
+            return Optional.empty();
+        }
+    }
+
+    static @Nullable Object read(MethodHandle getter, Object collection) {
+        try {
+            return (Object) getter.invokeExact(collection);
+        } catch (RuntimeException | Error error) {
+            throw error;
+        } catch (Throwable error) {
+            throw new UndeclaredThrowableException(error);
+        }
+    }
+
+    /**
+     * Uses the factory that the JDK exports for serialization libraries, since a user's tests run with no options of ours.
+     * Naming its class in the source is a warning that cannot be suppressed.
+     */
+    private static Lookup lookupIn(Class<?> owner) throws ReflectiveOperationException {
+        Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+        Object constructor = factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                .invoke(
+                        factory.getMethod("getReflectionFactory").invoke(null),
+                        Lookup.class,
+                        Lookup.class.getDeclaredConstructor(Class.class));
+        return (Lookup) ((Constructor<?>) constructor).newInstance(owner);
+    }
+}
