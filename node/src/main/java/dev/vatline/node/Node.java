@@ -300,7 +300,7 @@ public final class Node implements Acceptor {
                 case PeerMessage.Accusation _, PeerMessage.Dismissal _ -> {}
                 case PeerMessage.OfClocks ofClocks -> clocks.received(sender, ofClocks);
                 case PeerMessage.Ask(long id, byte[] request) -> {
-                    sender.reply(new PeerMessage.Here(self.charter().version()));
+                    sender.reply(shards.first().peers.channels().here());
                     adminHandler.answer(
                             AdminRequest.decode(request),
                             reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));

@@ -6,6 +6,7 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.SurplusKernels;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
@@ -89,7 +90,7 @@ public final class NodesCommand {
         List<Integer> surplus;
         try (Operator operator = new Operator(change.cluster)) {
             Charter charter = operator.charter();
-            surplus = keepsKernels ? List.of() : charter.kernelsTooManyWithout(name);
+            surplus = keepsKernels ? List.of() : SurplusKernels.without(name, charter, () -> operator.probe((_, _) -> {}));
         }
         Amendment drain = new Amendment.Drain(name);
         return change.make(

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
 import java.nio.ByteBuffer;
 
@@ -16,6 +17,12 @@ public record Range(Space space, byte[] from, byte[] to) {
 
     public static Range under(Space space, long major, long fromMinor) {
         return new Range(space, key(major, fromMinor), key(major + 1));
+    }
+
+    /** The rows whose major key is a name that this kernel made. */
+    public static Range madeBy(Space space, int kernel) {
+        return new Range(
+                space, key(Names.of(kernel, 0, Names.Kind.RECORD)), key(Names.of(kernel + 1, 0, Names.Kind.RECORD)));
     }
 
     public static Range row(Space space, long major, long minor) {

@@ -7,6 +7,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.AuditEntries;
 import dev.vatline.values.directory.AuditEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -24,9 +25,9 @@ public record KeeperEntries(Rows rows) {
         rows.put(key(entry.timeMillis(), Integer.toUnsignedLong(number)), encode(List.of(entry)));
     }
 
-    public void add(long timeMillis, String who, Amendment amendment) {
+    public static AuditEntry entryOf(long timeMillis, String who, Amendment amendment) {
         List<String> words = describe(amendment);
-        add(new AuditEntry(timeMillis, who, words.get(0), words.get(1), words.get(2), AuditEntry.DONE));
+        return new AuditEntry(timeMillis, who, words.get(0), words.get(1), words.get(2), AuditEntry.DONE);
     }
 
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {
@@ -41,23 +42,11 @@ public record KeeperEntries(Rows rows) {
     }
 
     static byte[] encode(List<AuditEntry> entries) {
-        return new Encoder()
-                .list(
-                        entries,
-                        (entry, out) -> out.number(entry.timeMillis())
-                                .text(entry.who())
-                                .text(entry.action())
-                                .text(entry.subject())
-                                .text(entry.detail())
-                                .text(entry.outcome()))
-                .finish();
+        return new Encoder().list(entries, AuditEntries::write).finish();
     }
 
     static List<AuditEntry> decode(byte[] bytes) {
-        return Decoder.whole(
-                bytes,
-                all -> all.list(
-                        in -> new AuditEntry(in.number(), in.text(), in.text(), in.text(), in.text(), in.text())));
+        return Decoder.whole(bytes, all -> all.list(AuditEntries::read));
     }
 
     /** The action, its subject and its detail. */

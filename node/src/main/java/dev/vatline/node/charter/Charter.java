@@ -7,10 +7,12 @@ import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the first version. Nodes that differ in it belong to different clusters.
  * @param firstMembers the members that each group started with: the keepers', and then each kernel's
  * @param restoredKernels kernels below this number came from a backup, so they must never start empty
+ * @param changes the audit log's entries for the latest amendments. A node's copy can outlive the keepers' log, and its changes
+ *     must not outlive their entries.
  */
 public record Charter(
         long fingerprint,
@@ -30,7 +34,8 @@ public record Charter(
         Seat keepers,
         List<List<Integer>> firstMembers,
         List<Token> tokens,
-        int restoredKernels) {
+        int restoredKernels,
+        List<AuditEntry> changes) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -39,6 +44,26 @@ public record Charter(
     public Charter {
         firstMembers = List.copyOf(firstMembers);
         tokens = List.copyOf(tokens);
+        changes = List.copyOf(changes);
+    }
+
+    /** One that nobody has amended. */
+    public Charter(
+            long fingerprint,
+            Layout layout,
+            ClusterMap map,
+            Seat keepers,
+            List<List<Integer>> firstMembers,
+            List<Token> tokens,
+            int restoredKernels) {
+        this(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, List.of());
+    }
+
+    /** The same version, listing this change and the latest of its others, {@code most} in all. */
+    public Charter withChange(AuditEntry change, int most) {
+        List<AuditEntry> latest = new ArrayList<>(changes.subList(Math.max(0, changes.size() + 1 - most), changes.size()));
+        latest.add(change);
+        return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, latest);
     }
 
     public long version() {
@@ -82,8 +107,12 @@ public record Charter(
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
     }
 
-    /** The kernels to retire when a node leaves its region: at most one node's share, and first those that it leads. */
-    public List<Integer> kernelsTooManyWithout(String name) {
+    /**
+     * The kernels to retire when a node leaves its region: at most one node's share, and first those that it leads.
+     *
+     * @param bound those that cannot be retired
+     */
+    public List<Integer> kernelsTooManyWithout(String name, Set<Integer> bound) {
         ClusterMap.Member leaving = map.named(name);
         if (leaving == null) {
             return List.of();
@@ -100,8 +129,9 @@ public record Charter(
                 .toList();
         long surplus = others == 0 ? 0 : staying.size() - others * layout.kernelsPerNode();
         return staying.stream()
-                .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
                 .map(Seat::kernel)
+                .filter(kernel -> !bound.contains(kernel))
+                .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
                 .toList();
     }
 
@@ -126,7 +156,9 @@ public record Charter(
         map.write(out);
         keepers.write(out);
         out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
-        return out.list(tokens, Token::write).number(restoredKernels).finish();
+        out.list(tokens, Token::write).number(restoredKernels);
+        // A first version's bytes give the cluster's fingerprint, so they end here.
+        return (changes.isEmpty() ? out : out.list(changes, AuditEntries::write)).finish();
     }
 
     public static Charter decode(byte[] bytes) {
@@ -142,7 +174,8 @@ public record Charter(
                     Seat.read(in),
                     in.list(from -> List.copyOf(from.list(Decoder::count))),
                     in.list(Token::read),
-                    in.count());
+                    in.count(),
+                    in.remaining() > 0 ? in.list(AuditEntries::read) : List.of());
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

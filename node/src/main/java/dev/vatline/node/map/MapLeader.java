@@ -39,6 +39,11 @@ public final class MapLeader {
 
     private static final int SUMMONS_PER_PLAN = 8;
 
+    /** How many {@linkplain Charter#changes changes} a charter lists, and how many while one region alone has the log. */
+    private static final int MOST_CHANGES = 32;
+
+    private static final int MOST_CHANGES_IN_ONE_REGION = 1_000;
+
     /** What a keeper does to the cluster. */
     public interface Outlet {
         void publish(Charter committed);
@@ -84,6 +89,9 @@ public final class MapLeader {
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
+        if (saved == null) {
+            committed.changes().forEach(auditLog::add);
+        }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
         secondRegion = new SecondRegion(leadership, roll, outlet);
@@ -96,8 +104,8 @@ public final class MapLeader {
         roll.heard(node, loop.steadyMillis());
     }
 
-    void heardVersion(int node, long version) {
-        secondRegion.heard(latest, node, version, loop.steadyMillis());
+    void heardVersion(int node, long version, boolean isSaved) {
+        secondRegion.heard(latest, node, version, isSaved, loop.steadyMillis());
     }
 
     /** Takes the kernels that its own node knows to have begun, which it must have before it answers any other. */
@@ -190,10 +198,8 @@ public final class MapLeader {
             // A kernel that asks to merge may only be moved to its heir's nodes.
             boolean isPutOff = amendment instanceof Amendment.Advance
                     && next.map().retirees().equals(latest.map().retirees());
-            if (isNew && !isPutOff) {
-                auditLog.add(loop.wallMillis(), who, amendment);
-            }
-            commit(next, () -> then.accept(confirmation(next, amendment)));
+            Charter listed = isNew && !isPutOff ? list(next, who, amendment) : next;
+            commit(listed, () -> then.accept(confirmation(listed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
@@ -207,12 +213,21 @@ public final class MapLeader {
 
     /** Gives a page of the audit log, once a majority has shown that this leader has all of it. */
     public void readEntries(AdminRequest.ReadEntries from, Consumer<AdminReply> then) {
+        refresh();
         AdminReply page = auditLog.read(from);
         leadership.confirm(() -> then.accept(page));
     }
 
     public void stop() {
         timer.cancel();
+    }
+
+    /** Adds a change to the audit log, and to the charter that makes it. */
+    private Charter list(Charter next, String who, Amendment amendment) {
+        AuditEntry entry = KeeperEntries.entryOf(loop.wallMillis(), who, amendment);
+        auditLog.add(entry);
+        boolean isInOneRegion = next.mainRegion() != null && !leadership.hasCopyElsewhere();
+        return next.withChange(entry, isInOneRegion ? MOST_CHANGES_IN_ONE_REGION : MOST_CHANGES);
     }
 
     private AdminReply confirmation(Charter committed, Amendment amendment) {
@@ -303,9 +318,10 @@ public final class MapLeader {
     }
 
     private void refresh() {
-        // Only a lone keeper that lost its disk can be behind the copy that its own node has heard of.
+        // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has heard of.
         if (self.charter().version() > latest.version()) {
             latest = self.charter();
+            latest.changes().forEach(auditLog::add);
         }
         roll.heard(self.id(), loop.steadyMillis());
         roll.advance(latest.map(), loop.steadyMillis());

@@ -142,12 +142,12 @@ public final class MapSync implements MapLeader.Outlet {
     public void received(Sender sender, PeerMessage.OfMap message) {
         MapLeader keeper = listener.mapLeader();
         switch (message) {
-            case PeerMessage.Here(long version) -> {
+            case PeerMessage.Here(long version, boolean isSaved) -> {
                 if (sender.node() != self.id()) {
                     peerHas(version);
                     countAgreement(sender.node(), version);
                     if (keeper != null) {
-                        keeper.heardVersion(sender.node(), version);
+                        keeper.heardVersion(sender.node(), version, isSaved);
                     }
                 }
                 fetchIfNewer(sender, version);
@@ -263,12 +263,12 @@ public final class MapSync implements MapLeader.Outlet {
     @Override
     public void publish(Charter committed) {
         adopt(committed);
-        channels.broadcast(new PeerMessage.Here(committed.version()));
+        channels.broadcast(new PeerMessage.Here(committed.version(), self.savedVersion() >= committed.version()));
     }
 
     @Override
     public void summon(int peer) {
-        channels.send(peer, Lane.LINKS, new PeerMessage.Here(self.charter().version()), true);
+        channels.send(peer, Lane.LINKS, channels.here(), true);
     }
 
     @Override
@@ -333,7 +333,7 @@ public final class MapSync implements MapLeader.Outlet {
     private void count(Sender sender, @Nullable MapLeader keeper) {
         if (keeper == null) {
             sender.reply(listener.leaderOfMap());
-            sender.reply(new PeerMessage.Here(self.charter().version()));
+            sender.reply(channels.here());
         } else {
             keeper.checkedIn(sender.node());
             answer(sender, keeper, false);

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Keeps an operator's change from being confirmed while one region alone has it. The keepers of the {@linkplain
  * Charter#mainRegion main region} commit without the third when that is away, or it could never be replaced. Any other node's
- * copy of the charter then stands in for it.
+ * saved copy of the charter then stands in for it.
  */
 final class SecondRegion {
     private static final int MOST_ASKED = 4;
@@ -35,10 +35,10 @@ final class SecondRegion {
     }
 
     /** Notes the version that a node has. */
-    void heard(Charter latest, int node, long version, long nowMillis) {
+    void heard(Charter latest, int node, long version, boolean isSaved, long nowMillis) {
         if (node < latest.map().nodes().size() && isOutside(latest, latest.map().node(node))) {
             heardMillis = nowMillis;
-            copiedVersion = Math.max(copiedVersion, version);
+            copiedVersion = isSaved ? Math.max(copiedVersion, version) : copiedVersion;
         }
     }
 

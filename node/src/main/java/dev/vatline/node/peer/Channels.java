@@ -234,8 +234,9 @@ public final class Channels {
         return regions.computeIfAbsent(member == null ? "" : member.region(), _ -> new RegionSilence());
     }
 
-    PeerMessage.Here here() {
-        return new PeerMessage.Here(self.charter().version());
+    public PeerMessage.Here here() {
+        long version = self.charter().version();
+        return new PeerMessage.Here(version, self.savedVersion() >= version);
     }
 
     void received(PeerConnection line, PeerMessage message) {

@@ -71,8 +71,12 @@ public sealed interface PeerMessage {
      */
     record Diversion(int from, int to, int loop, long sender, long meant, byte[] message) implements OfLine {}
 
-    /** Answers {@link Hello} and {@link Ping}, and announces a new charter. */
-    record Here(long charterVersion) implements OfMap {}
+    /**
+     * Answers {@link Hello} and {@link Ping}, and announces a new charter.
+     *
+     * @param isSaved whether the sender would still have that version after a crash
+     */
+    record Here(long charterVersion, boolean isSaved) implements OfMap {}
 
     /**
      * One packet of a link.
@@ -262,7 +266,7 @@ public sealed interface PeerMessage {
                         .number(diversion.sender)
                         .number(diversion.meant)
                         .bytes(diversion.message);
-            case Here(long charterVersion) -> out.tag(3).number(charterVersion);
+            case Here(long charterVersion, boolean isSaved) -> out.tag(3).number(charterVersion).flag(isSaved);
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
@@ -375,7 +379,7 @@ public sealed interface PeerMessage {
             case 2 -> new Ping();
             case 30 -> new Echo(in.flag());
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
-            case 3 -> new Here(in.number());
+            case 3 -> new Here(in.number(), in.flag());
             case Tags.LINK_PACKET -> LinkPacket.read(in);
             case Tags.NOTICE ->
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());

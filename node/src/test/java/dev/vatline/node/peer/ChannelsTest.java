@@ -112,7 +112,7 @@ class ChannelsTest {
                 .thenAcceptAsync(
                         acceptor -> {
                             if (isAnswered) {
-                                diallers.getFirst().received(dialled, new PeerMessage.Here(1).encode());
+                                diallers.getFirst().received(dialled, new PeerMessage.Here(1, true).encode());
                             }
                             acceptor.received(accepted, MESSAGE.encode());
                             channels.send(peer, Lane.LINKS, MESSAGE, false);

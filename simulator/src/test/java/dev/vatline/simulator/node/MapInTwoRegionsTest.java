@@ -9,11 +9,13 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,49 @@ class MapInTwoRegionsTest {
         assertThat(tokensBy(recoverInTheWest())).contains(TOKEN);
     }
 
+    @Test
+    void aCopyThatIsNotSavedConfirmsNothing() {
+        world.node("west-0").crash();
+        world.run(Duration.ofSeconds(10));
+        List.of("west-1", "west-2").forEach(node -> world.node(node).disk().setSyncNanos(HUNG_NANOS, HUNG_NANOS));
+
+        assertThat(operator.ask(new AdminRequest.Amend(ISSUE)))
+                .isInstanceOfSatisfying(
+                        AdminReply.Unavailable.class,
+                        reply -> assertThat(reply.reason()).contains("in force in east"));
+    }
+
+    /** More changes than a map lists while its third replica keeps up. Only west-1 has them, and it loses power with the east. */
+    @Test
+    void theEntriesOfConfirmedChangesOutliveTheFirstRegionToo() {
+        List.of("west-0", "west-2").forEach(node -> world.node(node).crash());
+        world.run(Duration.ofSeconds(10));
+        for (int i = 0; i < 20; i++) {
+            operator.amend(ISSUE);
+            operator.amend(new Amendment.Revoke(TOKEN.name()));
+        }
+        List<AuditLog.Line> entries = entriesSeenFrom("east");
+        assertThat(entries).hasSize(40);
+        world.nodesIn("east").forEach(SimulatedNode::destroy);
+        world.node("west-1").crash();
+        world.nodesIn("west").forEach(SimulatedNode::restart);
+
+        recoverInTheWest();
+
+        assertThat(entriesSeenFrom("west")).containsAll(entries).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void theMapListsOnlyItsLatestChangesWhileItsThirdReplicaKeepsUp() {
+        for (int i = 0; i < 20; i++) {
+            operator.amend(ISSUE);
+            operator.amend(new Amendment.Revoke(TOKEN.name()));
+        }
+
+        assertThat(world.node("east-0").charter().changes()).hasSize(32);
+        assertThat(entriesSeenFrom("east")).hasSize(40);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 15})
     void noChangeIsConfirmedWhileTheSecondRegionIsCutOff(int afterSeconds) {
@@ -209,6 +254,11 @@ class MapInTwoRegionsTest {
         world.run(Duration.ofSeconds(30));
         western.amend(new Amendment.Abandon(List.of(0, 1, 2), ""));
         return western;
+    }
+
+    private List<AuditLog.Line> entriesSeenFrom(String region) {
+        var probe = new dev.vatline.node.diagnosis.Probe(world.operator(region), world::await, (_, _) -> {});
+        return AuditLog.read(probe, Instant.EPOCH).entries();
     }
 
     private static List<Token> tokensBy(Operator asker) {

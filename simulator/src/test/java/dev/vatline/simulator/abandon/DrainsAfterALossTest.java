@@ -1,0 +1,51 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.SurplusKernels;
+import dev.vatline.simulator.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
+class DrainsAfterALossTest {
+    private final Site site = Site.large();
+    private final World world = site.world;
+
+    @Test
+    void aDrainRetiresAnotherKernelThanItsOwnIfThatHasSuchAVat() {
+        bringFromTheSouth("visitor", 4);
+        site.create("native", 3);
+        assertThat(surplusWithout("west-1")).containsExactly(4);
+        site.abandonTheSouth();
+
+        List<Integer> surplus = surplusWithout("west-1");
+        site.amend(new Amendment.Drain("west-1"));
+        site.amend(new Amendment.Retire(surplus, ""));
+
+        assertThat(surplus).containsExactly(3);
+        world.runUntil(() -> world.map().hasRemoved("west-1") && world.map().isRetired(3));
+        assertThat(site.writeFrom(0, "visitor", "first")).containsExactly("first");
+    }
+
+    @Test
+    void itRetiresNoneIfAllHave() {
+        List.of(3, 4, 5).forEach(kernel -> bringFromTheSouth("visitor-" + kernel, kernel));
+        site.abandonTheSouth();
+
+        assertThat(surplusWithout("west-1")).isEmpty();
+        assertThat(surplusWithout("east-1")).containsExactly(1);
+    }
+
+    private void bringFromTheSouth(String name, int kernel) {
+        site.create(name, kernel + 3);
+        site.move(name, kernel);
+    }
+
+    private List<Integer> surplusWithout(String node) {
+        return SurplusKernels.without(
+                node, world.leaderOf(0).charter(), () -> new Probe(world.operator("east"), world::await, (_, _) -> {}));
+    }
+}
