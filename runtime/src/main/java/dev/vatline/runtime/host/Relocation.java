@@ -19,7 +19,8 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         NONE(""),
         KERNEL("it was created on its kernel by number"),
         NEIGHBOUR("it was created beside another vat"),
-        COMPANION("another vat was created beside it");
+        COMPANION("another vat was created beside it"),
+        UNKNOWN("it may have been placed there, and the record of that was lost with an abandoned kernel");
 
         private final String reason;
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.values.directory.Move;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat that was placed in kernel 0 outlives kernel 2. */
 class PlacedVatsTest {
@@ -16,9 +15,9 @@ class PlacedVatsTest {
     }
 
     @Test
-    @ExpectedToFail("only a vat's shard records that it was placed")
     void soItDoesIfItsShardWasLost() {
         assertThat(failureOfMoving(site.nameInShard(2))).isEqualTo("VatIsPlaced");
+        assertThat(site.failureOf(site.startMove(site.nameInShard(2), 1))).isEmpty();
     }
 
     private String failureOfMoving(String name) {
