@@ -55,11 +55,16 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
         return Optional.empty();
     }
 
-    /** Whether a spread kernel's replica may go to another region. The one in the kernel's own region never leaves it. */
+    /**
+     * Whether a spread kernel's replica may go to another region. The one in the kernel's own region never leaves it. A node that
+     * the kernel is leaving holds its region only while the kernel could go back to it.
+     */
     static boolean mayFollowFrom(CharterDraft draft, Seat seat, int node, String region) {
         return draft.layout.placement() != Placement.REGION
                 && !draft.nodes.get(node).region().equals(seat.region())
                 && seat.holders().stream()
+                        .filter(holder ->
+                                seat.replicas().contains(holder) || draft.nodes.get(holder).standing() == Standing.ACTIVE)
                         .noneMatch(holder -> draft.nodes.get(holder).region().equals(region));
     }
 

@@ -24,7 +24,7 @@ record Retreats(CharterDraft draft, CheckIns roll) {
                 .toList();
         int replicas = seat.replicas().size();
         if (seat.leaving().size() > replicas) {
-            return seat;
+            return wayBackOfTwoMoves(seat, sound);
         }
         if (seat.leaving().size() == replicas) {
             return 2 * sound.size() > replicas
@@ -48,6 +48,18 @@ record Retreats(CharterDraft draft, CheckIns roll) {
             }
         }
         return back;
+    }
+
+    /** A second move has overtaken the first, so the group may go back to any of more nodes than it needs. The earliest come first. */
+    private Seat wayBackOfTwoMoves(Seat seat, List<Integer> sound) {
+        List<Integer> kept = sound.stream().limit(seat.replicas().size()).toList();
+        if (kept.size() < seat.replicas().size()) {
+            return seat;
+        }
+        List<Integer> left =
+                seat.holders().stream().filter(node -> !kept.contains(node)).toList();
+        Seat back = new Seat(seat.kernel(), seat.region(), kept, left);
+        return draft.layout.placement().fits(back, draft.nodes) ? back : seat;
     }
 
     private String regionOf(int node) {

@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,52 @@ class SpreadRetirementTest {
         assertThat(List.of("south-0", "south-1")).allMatch(map::hasRemoved);
         assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
         assertThat(client.await(tally.count(2))).isEqualTo(2);
+    }
+
+    /** The east's kernel has a follower on its way from the south's last node to the north. The south then gets a new node. */
+    @Test
+    void soCanOneThatIsLostWhileAnotherIsDrainedIntoIt() {
+        start(1, "east", "west", "south", "north");
+        operator.amend(new Amendment.Retire(kernelsOf("south"), "east"));
+        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        operator.awaitHealthy();
+        assertThat(drain("south-0")).isEqualTo(new AdminReply.Done());
+        world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
+        world.node("north-0").destroy();
+        world.run(Duration.ofSeconds(15));
+        assertThat(drain("north-0")).as("with two regions left").isInstanceOf(AdminReply.Refused.class);
+        world.startNode("south-1", "south");
+        operator.amend(new Amendment.Add("south-1", "south", Host.addressOf("south-1")));
+        operator.amend(new Amendment.Retire(kernelsOf("north"), "east"));
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(drain("north-0")).isEqualTo(new AdminReply.Done());
+
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(List.of("south-0", "north-0")).allMatch(map::hasRemoved);
+        assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+    }
+
+    /** Letting it go sooner would leave its kernels with two copies. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHealthyNodeIsRemovedOnceASilentFellowIsBackOrReplaced(boolean isBack) {
+        start(2, "east", "west", "south");
+        world.node("south-0").crash();
+        world.run(Duration.ofSeconds(15));
+        assertThat(drain("west-0")).isEqualTo(new AdminReply.Done());
+        world.run(Duration.ofSeconds(30));
+        assertThat(operator.health().problems())
+                .contains("west-0 is being drained")
+                .anyMatch(problem -> problem.startsWith("south-0"));
+
+        if (isBack) {
+            world.node("south-0").restart();
+        } else {
+            assertThat(drain("south-0")).isEqualTo(new AdminReply.Done());
+        }
+
+        assertThat(operator.awaitHealthy().hasRemoved("west-0")).isTrue();
     }
 
     /** The heir has a follower in the kernel's own region, or none. */

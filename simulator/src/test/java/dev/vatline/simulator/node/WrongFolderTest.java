@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node runs on an empty folder, and later gets its real one back, which hides whatever has moved there meanwhile. */
 class WrongFolderTest {
@@ -149,6 +150,28 @@ class WrongFolderTest {
         start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode source = world.leaderOf(kernel);
         SimulatedNode target = world.leaderOf(kernel + 1);
+        Image real = moveWithNoWayBack(source, target);
+
+        putBack(List.of(), List.of());
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
+        putBack(target, real);
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(target.name());
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("its log hands it over while the keepers cannot say that the target is in doubt")
+    void itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        SimulatedNode target = world.leaderOf(kernel + 1);
+
+        putBack(target, moveWithNoWayBack(world.leaderOf(kernel), target));
+
+        assertThat(serves()).isTrue();
+    }
+
+    /** Returns the target's real folder. */
+    private Image moveWithNoWayBack(SimulatedNode source, SimulatedNode target) {
         target.crash();
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
@@ -164,12 +187,55 @@ class WrongFolderTest {
         source.crash();
         outside.mend();
         world.run(A_WHILE);
+        return real;
+    }
 
-        putBack(List.of(), List.of());
-        assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
-        putBack(target, real);
-        assertThat(world.leaderOf(kernel).name()).isEqualTo(target.name());
+    /** The first target dies, and is back by the time the second has restarted, or is not. */
+    @ParameterizedTest(name = "back: {0}")
+    @ValueSource(booleans = {true, false})
+    void aMoveThatHasOvertakenAnotherGoesBackToo(boolean isFirstTargetBack) {
+        start(World.plan().replicas(1), 3);
+        SimulatedNode source = world.leaderOf(kernel);
+        Cut cut = world.network()
+                .partition(List.of(source.host()), List.of(world.node("west-1").host(), world.node("west-2").host()));
+        new Operator(world, "east").amend(new Amendment.Drain(source.name()));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        SimulatedNode first = world.nodes().get(seat().replicas().getFirst());
+        first.crash();
+        assertThat(world.runUntil(() -> seat().leaving().size() == 2, Duration.ofMinutes(2))).isTrue();
+        SimulatedNode second = world.nodes().get(seat().replicas().getFirst());
+        Image real = second.saveDisk();
+        second.loseDataFolder();
+        second.restart();
+        if (isFirstTargetBack) {
+            first.restart();
+        }
+        cut.mend();
+        world.run(A_WHILE);
+        assertThat(world.leaderOf(kernel).name()).isNotEqualTo(second.name());
         assertThat(count(2)).isEqualTo(2);
+
+        putBack(second, real);
+        assertThat(count(3)).isEqualTo(3);
+        new Operator(world, "east").await(reports -> reports.map().hasRemoved(source.name()));
+    }
+
+    @Test
+    @ExpectedToFail("a seat does not say which holders of a moving kernel must have it, so it is not looked for")
+    void nothingMovesOntoOneWhoseOnlyKernelIsMovingAway() {
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        SimulatedNode source = world.leaderOf(kernel);
+        SimulatedNode target = world.leaderOf(kernel + 1);
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Retire(List.of(kernel + 1), "east"));
+        world.runUntil(() -> !world.map().kernel(kernel + 1).leaving().isEmpty());
+        target.loseDataFolder();
+        putBack(List.of(), List.of());
+
+        operator.amend(new Amendment.Drain(source.name()));
+        world.run(A_WHILE);
+
+        assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
     }
 
     /** On five nodes, it shares only one with kernel 7, which is the only heir left. */
