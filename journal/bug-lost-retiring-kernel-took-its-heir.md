@@ -17,6 +17,6 @@ During the merge a dead or draining node's two replicas are rebuilt on one node,
 
 **Cost.** Such a retirement takes one move longer, and its clients reconnect once more. It waits while a node of the heir is down or draining. A kernel that waits there for its turn to merge is lost if its heir's nodes are.
 
-**Left.** The two are still abandoned together, so an `override` during a merge that costs one of them a commit which the other had seen costs both.
+**Left.** The two are still abandoned together, so an `override` during a merge that costs one of them a commit which the other had seen [costs both](bug-lost-history-during-a-merge.md).
 
 **Tests.** `LossOfARetiringKernelTest`. Its test of two nodes used to choose them once the merge had begun, and there are none such now. It chooses them before, under both placements and at ten moments, and reads the heir's vat afterwards. `LossDuringMergeTest` now has three replicas, since it cuts a path to only one of the two kernels. It still fails without its own fix.

@@ -127,7 +127,7 @@ public final class Capture {
     }
 
     private static boolean isStart(Step step) {
-        return step == Step.PREPARE || step == Step.PREPARE_HOLDING;
+        return step == Step.PREPARE || step == Step.PREPARE_HOLDING || step == Step.OPEN_STOPPED;
     }
 
     private void step(AdminRequest.Copy request, KernelDriver driver, Consumer<AdminReply> reply) {
@@ -149,7 +149,10 @@ public final class Capture {
                 meet(backup, driver);
                 reply.accept(view == null ? new AdminReply.Refused("it has stopped") : DONE);
             }
-            case OPEN_STOPPED -> reply.accept(new AdminReply.Refused("it is serving"));
+            case OPEN_STOPPED -> {
+                meet(backup, driver);
+                confirm(driver, reply);
+            }
             case CONFIRM -> confirm(driver, reply);
             case READ -> read(reply);
             case END -> {

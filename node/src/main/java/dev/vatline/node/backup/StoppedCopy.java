@@ -3,17 +3,19 @@ package dev.vatline.node.backup;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
- * Writes what is left of one kernel that has lost history to a folder. It is no part of any consistent cut, so it can be
- * exported and never restored. It blocks.
+ * Writes what is left of one kernel that has lost history to a folder, or all of one that is merging with it and so can only be
+ * abandoned with it. It is no part of any consistent cut, so it can be exported and never restored. It blocks.
  */
 public final class StoppedCopy {
     private record Holder(int node, int term) {}
@@ -33,7 +35,7 @@ public final class StoppedCopy {
         try {
             AdminReply.Reports reports = Snapshot.status(admin, waiter);
             Charter charter = Snapshot.charter(admin, waiter);
-            Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports.nodes())));
+            Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports)));
             KernelFile file = copy(source, waiter, folder);
             List<KernelFile> files = charter.map().kernels().stream()
                     .map(seat -> seat.kernel() == kernel ? file : KernelFile.NONE)
@@ -47,15 +49,26 @@ public final class StoppedCopy {
         }
     }
 
-    private static int leaderOf(int kernel, List<NodeReport> nodes) {
+    private static int leaderOf(int kernel, AdminReply.Reports reports) {
+        boolean hasLostItsPartner = reports.map().retirees().values().stream()
+                .filter(retiree -> retiree.isMerging() && (retiree.kernel() == kernel || retiree.heir() == kernel))
+                .map(retiree -> retiree.kernel() == kernel ? retiree.heir() : retiree.kernel())
+                .anyMatch(partner -> stoppedLeaderOf(partner, reports.nodes()).isPresent());
+        return stoppedLeaderOf(kernel, reports.nodes())
+                .or(() -> Optional.ofNullable(new Health(reports).lead(kernel))
+                        .filter(_ -> hasLostItsPartner)
+                        .map(Health.Lead::node))
+                .orElseThrow(() -> new BackupException(
+                        "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
+    }
+
+    private static Optional<Integer> stoppedLeaderOf(int kernel, List<NodeReport> nodes) {
         return nodes.stream()
                 .flatMap(node -> node.replicas().stream()
                         .filter(replica -> replica.group() == kernel && replica.refusesForLostHistory())
                         .map(replica -> new Holder(node.node(), replica.term())))
                 .max(Comparator.comparingInt(Holder::term))
-                .orElseThrow(() -> new BackupException(
-                        "kernel " + kernel + " has no leader that has lost history; see `vatline status`"))
-                .node();
+                .map(Holder::node);
     }
 
     private static KernelFile copy(Source source, Backup.Waiter waiter, BackupFolder folder) {

@@ -192,7 +192,7 @@ final class Amender {
                     && !roll.hasLostHistory(kernel)
                     && !roll.isStuck(seat)
                     && partner.filter(
-                                    other -> !Planner.canChange(draft.kernels().get(other), roll))
+                                    other -> !Planner.isUp(draft.kernels().get(other), roll))
                             .isEmpty()) {
                 throw new Objection(
                         "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));
