@@ -15,6 +15,6 @@ say that nothing was confirmed, and the gate accepts empty disks. Afterwards B's
 
 The other option was a record in C's data folder that it has never held this replica. That trades a wait for a silent loss where C's folder is old as well.
 
-**Cost.** A kernel with an absent founder starts half a second later. If the vote cannot be taken in five seconds, because A or B is not keeping up, the kernel starts anyway and the old window is open.
+**Cost.** A kernel with an absent founder starts half a second later. After five seconds it starts anyway, but [only those count in which it could have committed](bug-slow-founder-opened-the-window.md).
 
 **Test.** `AbsentFounderTest`. Its test that an override ends this wait is gone, since there is no wait.

@@ -16,13 +16,14 @@ final class AbsentFounder {
     /** A founder that is only a little slower than the others has this long. */
     private static final int GRACE_TICKS = 5;
 
-    /** A vote cannot always be taken, so the group is led after this long in any case. */
+    /** A vote cannot always be taken, so the group is led after this long. Time in which it can commit nothing does not count. */
     private static final int PATIENCE_TICKS = 50;
 
     private final DesiredMembers desired;
     private final LeaderState leader;
     private final LogWriter writer;
     private long ticks;
+    private long idleTicks;
 
     AbsentFounder(DesiredMembers desired, LeaderState leader, LogWriter writer) {
         this.desired = desired;
@@ -32,7 +33,7 @@ final class AbsentFounder {
 
     /** Whether the leadership must not begin yet. */
     boolean isAwaited() {
-        return ticks < PATIENCE_TICKS
+        return idleTicks < PATIENCE_TICKS
                 && desired.hasConfirmedNothing()
                 && (!leader.mayChangeMembers()
                         || writer.log().members().voters().stream().anyMatch(this::isEmpty));
@@ -40,6 +41,7 @@ final class AbsentFounder {
 
     /** Until the leadership begins. */
     void tick() {
+        idleTicks += leader.mayChangeMembers() ? 1 : 0;
         if (++ticks < GRACE_TICKS || !isAwaited() || !leader.mayChangeMembers()) {
             return;
         }
