@@ -16,6 +16,7 @@ A kernel that needs an abandoned one's batch asks the map for the testament befo
 | Ask the other survivors | They would have to save each peer's earlier terms' ends, from every packet. It misses a second run that only the lost kernel's clients saw. |
 | A new leader opens only once every kernel of the old leader's region has saved the fate | It never had the batch, and cannot know who got it. So one neighbour that is down would stop every failover in its region. |
 | It opens only once the map has saved the fate | Calls would no longer go on while the map is down. |
+| It opens once either has | The loss of a region while one more keeper is down would stop every kernel that was led there, though each has two replicas. That is two passing faults, and this bug takes a cut and two disks. |
 
 **Cost.** Four small messages and a commit of the map for each change of a spread kernel's leader, and none on its path. A row among the keepers' for each such kernel. A kernel that has run on an abandoned one's last batches opens only once the map has answered.
 

@@ -90,7 +90,9 @@ public final class NodesCommand {
         List<Integer> surplus;
         try (Operator operator = new Operator(change.cluster)) {
             Charter charter = operator.charter();
-            surplus = keepsKernels ? List.of() : SurplusKernels.without(name, charter, () -> operator.probe((_, _) -> {}));
+            surplus = keepsKernels
+                    ? List.of()
+                    : SurplusKernels.without(name, charter, () -> operator.probe((_, _) -> {}));
         }
         Amendment drain = new Amendment.Drain(name);
         return change.make(

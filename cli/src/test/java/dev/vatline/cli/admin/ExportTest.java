@@ -10,11 +10,11 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.backup.StoppedCopy;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
@@ -33,10 +33,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ExportTest {

@@ -61,7 +61,8 @@ public record Charter(
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
     public Charter withChange(AuditEntry change, int most) {
-        List<AuditEntry> latest = new ArrayList<>(changes.subList(Math.max(0, changes.size() + 1 - most), changes.size()));
+        List<AuditEntry> latest =
+                new ArrayList<>(changes.subList(Math.max(0, changes.size() + 1 - most), changes.size()));
         latest.add(change);
         return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, latest);
     }

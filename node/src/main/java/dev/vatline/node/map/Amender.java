@@ -191,8 +191,7 @@ final class Amender {
             if (Planner.canChange(seat, roll)
                     && !roll.hasLostHistory(kernel)
                     && !roll.isStuck(seat)
-                    && partner.filter(
-                                    other -> !Planner.isUp(draft.kernels().get(other), roll))
+                    && partner.filter(other -> !Planner.isUp(draft.kernels().get(other), roll))
                             .isEmpty()) {
                 throw new Objection(
                         "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));

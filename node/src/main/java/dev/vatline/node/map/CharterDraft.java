@@ -79,6 +79,13 @@ final class CharterDraft {
         ClusterMap map = new ClusterMap(
                 old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs, retirees);
         return new Charter(
-                base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens, base.restoredKernels(), base.changes());
+                base.fingerprint(),
+                layout,
+                map,
+                seats.getFirst(),
+                firstMembers,
+                tokens,
+                base.restoredKernels(),
+                base.changes());
     }
 }

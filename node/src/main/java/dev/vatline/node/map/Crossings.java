@@ -63,8 +63,8 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
         return draft.layout.placement() != Placement.REGION
                 && !draft.nodes.get(node).region().equals(seat.region())
                 && seat.holders().stream()
-                        .filter(holder ->
-                                seat.replicas().contains(holder) || draft.nodes.get(holder).standing() == Standing.ACTIVE)
+                        .filter(holder -> seat.replicas().contains(holder)
+                                || draft.nodes.get(holder).standing() == Standing.ACTIVE)
                         .noneMatch(holder -> draft.nodes.get(holder).region().equals(region));
     }
 

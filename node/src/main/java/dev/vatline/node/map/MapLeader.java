@@ -318,7 +318,8 @@ public final class MapLeader {
     }
 
     private void refresh() {
-        // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has heard of.
+        // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has
+        // heard of.
         if (self.charter().version() > latest.version()) {
             latest = self.charter();
             latest.changes().forEach(auditLog::add);

@@ -266,7 +266,8 @@ public sealed interface PeerMessage {
                         .number(diversion.sender)
                         .number(diversion.meant)
                         .bytes(diversion.message);
-            case Here(long charterVersion, boolean isSaved) -> out.tag(3).number(charterVersion).flag(isSaved);
+            case Here(long charterVersion, boolean isSaved) ->
+                out.tag(3).number(charterVersion).flag(isSaved);
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);

@@ -582,7 +582,10 @@ public final class SystemObject extends Reception {
     public Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel) {
         requireHost();
         return relisting()
-                .inheritVat(name, new Shard.Listing(root, program, className, Optional.of(Relocation.Tie.UNKNOWN), Optional.of(kernel)));
+                .inheritVat(
+                        name,
+                        new Shard.Listing(
+                                root, program, className, Optional.of(Relocation.Tie.UNKNOWN), Optional.of(kernel)));
     }
 
     @Override

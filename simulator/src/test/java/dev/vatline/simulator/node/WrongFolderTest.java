@@ -197,12 +197,17 @@ class WrongFolderTest {
         start(World.plan().replicas(1), 3);
         SimulatedNode source = world.leaderOf(kernel);
         Cut cut = world.network()
-                .partition(List.of(source.host()), List.of(world.node("west-1").host(), world.node("west-2").host()));
+                .partition(
+                        List.of(source.host()),
+                        List.of(
+                                world.node("west-1").host(),
+                                world.node("west-2").host()));
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
         SimulatedNode first = world.nodes().get(seat().replicas().getFirst());
         first.crash();
-        assertThat(world.runUntil(() -> seat().leaving().size() == 2, Duration.ofMinutes(2))).isTrue();
+        assertThat(world.runUntil(() -> seat().leaving().size() == 2, Duration.ofMinutes(2)))
+                .isTrue();
         SimulatedNode second = world.nodes().get(seat().replicas().getFirst());
         Image real = second.saveDisk();
         second.loseDataFolder();
