@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Registry;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,35 @@ class StuckFramesTest {
         script.rig.clock.runFor(30_000);
 
         assertThat(script.kernel(0).moves()).isEmpty();
+    }
+
+    /** The trader's calls are on its kernel's link to itself, where each that passes has the entries looked at again. */
+    @Test
+    void aLineThatMovesAgainIsNotListedAnewForEachFrame() {
+        int calls = 3000;
+        long trader = script.vat("trader", 0);
+        long account = script.vat("account", 0);
+        long absent = script.vat("absent", 2);
+        long messenger = script.vat("messenger", 1);
+        script.on("introduce", play -> {
+            play.tell(play.argument(0), "nothing");
+            play.tell(play.argument(1), "pass", play.argument(0), play.argument(2));
+        });
+        script.on("pass", play -> play.tell(play.argument(1), "deposit", play.argument(0)));
+        script.on("deposit", play -> IntStream.range(0, calls).forEach(_ -> play.tell(play.argument(0), "in")));
+        script.settle();
+        script.rig.network.freeze(2, 0, 20_000);
+        client.tell(absent, "introduce", account, messenger, trader);
+        script.rig.clock.runFor(10_000);
+        assertThat(script.seen).isEmpty();
+        MemoryRows rows = script.rig.machines.getFirst().rows;
+        long readsBefore = rows.reads();
+
+        script.rig.clock.runFor(20_000);
+
+        assertThat(script.seen).hasSize(calls);
+        assertThat(rows.reads() - readsBefore).isLessThan(10L * calls);
+        script.finish();
     }
 
     private void relayToASilentKernel(long trader) {

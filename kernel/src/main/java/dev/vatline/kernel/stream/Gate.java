@@ -36,6 +36,9 @@ public final class Gate {
 
     private static final int STUCK_FRAMES_AT_ONCE = 256;
 
+    /** A line whose oldest frame has changed this recently may be moving again. */
+    private static final long MOVING_MILLIS = 100;
+
     /** What {@code nextKernel} says of a frame that is not for an object. */
     public static final int NOT_FOR_OBJECT = -1;
 
@@ -99,6 +102,9 @@ public final class Gate {
 
     /** How many tasks for the gate this leader has put on the agenda and not yet run. */
     private long releases;
+
+    /** When the list of this kernel's own stuck frames was last begun anew. */
+    private long ownListMillis;
 
     /** {@code nextKernel} says where a frame for an object goes from here: this kernel, if its vat is here. */
     public Gate(Store store, ToIntFunction<Frame> nextKernel, Agenda agenda, Seams seams, Abandonments abandonments) {
@@ -287,13 +293,21 @@ public final class Gate {
         if (oldest == null || !isOld(oldest)) {
             return null;
         }
-        stuck = stuck == null || stuck.passed != passed ? new StuckFrames(passed) : stuck;
+        if (stuck == null || stuck.passed != passed) {
+            stuck = new StuckFrames(passed);
+            ownListMillis = sender == store.kernel() ? store.timeMillis() : ownListMillis;
+        }
         stuckFrames.put(sender, stuck);
         long last = Math.min(received(sender), abandonments.reportable(sender));
-        if (stuck.through < last) {
+        if (stuck.through < last && !isOwnMovingLine(sender)) {
             stuck.through = extend(stuck, sender, last);
         }
         return sender == store.kernel() || stuck.takeTurn(store.timeMillis()) ? stuck : null;
+    }
+
+    /** A kernel asks after each of its own frames that passes, and the next would make the list void. */
+    private boolean isOwnMovingLine(int sender) {
+        return sender == store.kernel() && releases > 0 && store.timeMillis() - ownListMillis < MOVING_MILLIS;
     }
 
     /** Lists some more frames, and returns how far the list is then complete. */
