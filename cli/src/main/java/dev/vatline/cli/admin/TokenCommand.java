@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,14 +83,13 @@ public final class TokenCommand {
         Grant grant = new Grant(holder == null ? name : holder, administer, patterns);
         try (Operator operator = new Operator(cluster)) {
             Token token = new Token(name, writeSecret(file), grant);
-            try {
-                operator.amend(new Amendment.Issue(token));
-            } catch (IllegalStateException failure) {
-                AdminReply map = operator.client()
-                        .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
-                        .join();
-                throw afterFailure(token, file, failure, map);
-            }
+            issue(
+                    token,
+                    file,
+                    operator::amend,
+                    () -> operator.client()
+                            .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
+                            .join());
         }
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
     }
@@ -151,16 +152,20 @@ public final class TokenCommand {
         System.out.println("Revoked the token " + name + " on every node.");
     }
 
-    /** Deletes the secret, unless the map shows that the token was made all the same. Returns what to tell the user. */
-    static IllegalStateException afterFailure(Token token, Path file, IllegalStateException failure, AdminReply map)
+    /** A failure deletes the secret, unless the map shows that the token was made all the same. */
+    static void issue(Token token, Path file, Consumer<Amendment> amend, Supplier<AdminReply> readMap)
             throws IOException {
-        if (map instanceof AdminReply.Chartered chartered
-                && chartered.charter().tokens().contains(token)) {
-            return new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
-                    + ", but it is not confirmed: " + failure.getMessage());
+        try {
+            amend.accept(new Amendment.Issue(token));
+        } catch (IllegalStateException failure) {
+            if (readMap.get() instanceof AdminReply.Chartered chartered
+                    && chartered.charter().tokens().contains(token)) {
+                throw new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
+                        + ", but it is not confirmed: " + failure.getMessage());
+            }
+            Files.delete(file);
+            throw failure;
         }
-        Files.delete(file);
-        return failure;
     }
 
     private static Charter charter(Operator operator) {

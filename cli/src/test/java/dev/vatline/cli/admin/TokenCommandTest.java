@@ -1,6 +1,7 @@
 package dev.vatline.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
@@ -12,6 +13,7 @@ import dev.vatline.simulator.World;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,22 +32,25 @@ class TokenCommandTest {
     }
 
     @Test
-    void itIsKeptIfTheTokenWasMadeAllTheSame() throws IOException {
-        assertThat(TokenCommand.afterFailure(TOKEN, file, failure, mapWith(TOKEN)))
+    void itIsKeptIfTheTokenWasMadeAllTheSame() {
+        assertThatThrownBy(() -> issueUnanswered(TOKEN))
                 .hasMessageContainingAll("the token new exists", "not confirmed: no answer");
         assertThat(file).hasContent("a secret");
     }
 
     @Test
-    void itIsDeletedIfAnotherTokenHasTheName() throws IOException {
-        assertThat(TokenCommand.afterFailure(TOKEN, file, failure, mapWith(token("another secret"))))
-                .isSameAs(failure);
+    void itIsDeletedIfAnotherTokenHasTheName() {
+        assertThatThrownBy(() -> issueUnanswered(token("another secret"))).isSameAs(failure);
         assertThat(file).doesNotExist();
     }
 
-    private AdminReply mapWith(Token token) {
-        assertThat(ask(new AdminRequest.Amend(new Amendment.Issue(token)))).isEqualTo(new AdminReply.Done());
-        return ask(new AdminRequest.ReadCharter());
+    /** Asks for {@link #TOKEN} and gets no answer, while the map makes {@code made}. */
+    private void issueUnanswered(Token made) throws IOException {
+        Consumer<Amendment> unanswered = _ -> {
+            assertThat(ask(new AdminRequest.Amend(new Amendment.Issue(made)))).isEqualTo(new AdminReply.Done());
+            throw failure;
+        };
+        TokenCommand.issue(TOKEN, file, unanswered, () -> ask(new AdminRequest.ReadCharter()));
     }
 
     private AdminReply ask(AdminRequest request) {
