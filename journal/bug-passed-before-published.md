@@ -10,5 +10,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** Each process that passes the object first leaves one more labelled object in the session, for as long as that lasts. The references are not equal. Publishing first avoids both.
 A label of nearly 4,096 characters leaves no room to derive one, so there the second object still ends with its process. At first the whole `publish` was refused.
+With 100,000 such labels it was refused too, as a model that read the code found, since they all went in one request. They now go 256 at a time.
 
-**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*` and `theLongestLabel*`.
+**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*`, `anObjectIsPublishedThough*` and `theLongestLabel*`.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deliveries {
 
-    private record Call(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments) {}
+    private record Call(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {}
 
     private final ClientScope scope;
     private final Executor executor;
@@ -27,12 +27,13 @@ final class Deliveries {
         this.executor = executor;
     }
 
-    synchronized void accept(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments) {
+    /** @param brought the arguments and what their settled promises hold, each {@linkplain Held#queue queued} */
+    synchronized void accept(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {
         if (stopped) {
-            arguments.forEach(Held::dequeue);
+            brought.forEach(Held::dequeue);
             return;
         }
-        Call call = new Call(event, export, arguments);
+        Call call = new Call(event, export, arguments, brought);
 
         executor.execute(() -> run(call));
     }
@@ -44,7 +45,7 @@ final class Deliveries {
     }
 
     private void run(Call call) {
-        call.arguments.forEach(Held::dequeue);
+        call.brought.forEach(Held::dequeue);
         CompletableFuture<Void> returned = new CompletableFuture<>();
         synchronized (this) {
             if (stopped) {

@@ -129,7 +129,7 @@ final class Held implements NameHandle {
         return isNew;
     }
 
-    /** Notes that it is an argument of a call that waits to start, or returns false if it has been released. */
+    /** Notes that a call that waits to start brings it, or returns false if it has been released. */
     synchronized boolean queue() {
         queuedCalls += released ? 0 : 1;
         return !released;

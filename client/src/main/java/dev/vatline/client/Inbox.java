@@ -50,7 +50,7 @@ final class Inbox {
             Held promise = holdings.find(told.promise());
             if (promise != null && promise.outcome() == null) {
                 previews.shown(told);
-                settle(promise, told, acquire(told.outcome().references()));
+                settle(promise, told, acquire(told.outcome().references(), Inbox::isUsable));
             }
         }
     }
@@ -68,14 +68,16 @@ final class Inbox {
         Event event = first.removeFirst();
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
-            List<Held> inside = acquire(told);
-            settleFollowing(surplus);
+            List<Held> inside = acquire(told, Inbox::isUsable);
+            settleFollowing(surplus, Inbox::isUsable);
             settle(told, inside, surplus);
         } else if (event instanceof Event.Deliver deliver) {
-            List<Held> inside = acquire(deliver.message().references(), Held::queue);
-            settleFollowing(surplus);
+            List<Held> brought = new ArrayList<>(0);
+            Predicate<Held> queue = held -> held.queue() && brought.add(held);
+            List<Held> inside = acquire(deliver.message().references(), queue);
+            settleFollowing(surplus, queue);
             ExportedObject export = exports.named(deliver.object());
-            deliveries.accept(deliver, export, inside);
+            deliveries.accept(deliver, export, inside, brought);
             if (export == null) {
                 // No program will see these, and someone may be waiting for a resolver among them to be dropped.
                 surplus.addAll(inside);
@@ -86,11 +88,11 @@ final class Inbox {
         }
     }
 
-    private void settleFollowing(List<Held> surplus) {
+    private void settleFollowing(List<Held> surplus, Predicate<Held> take) {
         if (following.isEmpty()) {
             return;
         }
-        List<List<Held>> insides = following.stream().map(this::acquire).toList();
+        List<List<Held>> insides = following.stream().map(told -> acquire(told, take)).toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
         }
@@ -122,10 +124,10 @@ final class Inbox {
     }
 
     /** An event's references were counted already if it was previewed. */
-    private List<Held> acquire(Event.Told told) {
+    private List<Held> acquire(Event.Told told, Predicate<Held> take) {
         Outcome previewed = previews.confirm(told.promise());
         if (previewed == null) {
-            return acquire(told.outcome().references());
+            return acquire(told.outcome().references(), take);
         }
         if (!previewed.equals(told.outcome())) {
             throw new IllegalStateException("the cluster has lost history: a promise has settled in two ways");
@@ -133,8 +135,8 @@ final class Inbox {
         return List.of();
     }
 
-    private List<Held> acquire(long[] names) {
-        return acquire(names, held -> !held.released);
+    private static boolean isUsable(Held held) {
+        return !held.released;
     }
 
     /** Counts one more copy of each name. A handle that cannot be taken, since it has been released, is made anew. */

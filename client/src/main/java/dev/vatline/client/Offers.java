@@ -15,10 +15,14 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the objects and promises that a client offers to the cluster, and lets go of what it holds. */
 final class Offers {
+    /** Each earlier process may have left an object one more label. This many fit in a request, however long they are. */
+    private static final int REQUEST_LABELS = 256;
+
     private final Incarnation session;
     private final ClientScope scope;
     private final ProgramWaits waits;
@@ -46,9 +50,11 @@ final class Offers {
         }
         waits.stall(session.ready);
         SequencedMap<String, ExportedObject> labelled = scope.exports.publish(label, target(type, object));
-        Draft draft = new Draft(scope.caller());
-        labelled.forEach((each, export) -> draft.add(new Draft.Offer(export.handleOrNew(scope.holdings), each)));
-        scope.submit(draft);
+        labelled.entrySet().stream().gather(Gatherers.windowFixed(REQUEST_LABELS)).forEach(lot -> {
+            Draft draft = new Draft(scope.caller());
+            lot.forEach(each -> draft.add(new Draft.Offer(each.getValue().handleOrNew(scope.holdings), each.getKey())));
+            scope.submit(draft);
+        });
         return References.proxy(labelled.firstEntry().getValue().handleOrNew(scope.holdings), type);
     }
 

@@ -47,6 +47,47 @@ class OwnObjectsTest extends ClientTestBase {
         }
     }
 
+    interface Reader extends Remote {
+        Promise<Integer> read(Promise<List<Desk>> desks);
+    }
+
+    interface Courier extends Remote {
+        Promise<List<Desk>> desks();
+
+        Promise<List<Promise<Integer>>> bringTwice(Reader reader);
+    }
+
+    interface Errands {
+        Promise<List<Promise<Integer>>> bring(Reader reader, Promise<List<Desk>> one, Promise<List<Desk>> another);
+    }
+
+    static final class Runner extends Durable<Errands> implements Courier, Errands {
+        private final Desk desk;
+
+        Runner(Desk desk) {
+            this.desk = desk;
+        }
+
+        @Override
+        public Promise<List<Desk>> desks() {
+            return Promise.of(List.of(desk));
+        }
+
+        @Override
+        public Promise<List<Promise<Integer>>> bringTwice(Reader reader) {
+            Courier self = export(Courier.class, this);
+            Promise<List<Desk>> one = self.desks();
+            Promise<List<Desk>> another = self.desks();
+            return after(List.of(one, another)).bring(reader, one, another);
+        }
+
+        @Override
+        public Promise<List<Promise<Integer>>> bring(
+                Reader reader, Promise<List<Desk>> one, Promise<List<Desk>> another) {
+            return Promise.of(List.of(reader.read(one), reader.read(another)));
+        }
+    }
+
     private final SimulatedClient process = world.clientProcess("teller", "east", options -> options.named("teller"));
     private final Client other = world.client("west");
 
@@ -169,6 +210,43 @@ class OwnObjectsTest extends ClientTestBase {
         List<Promise<Integer>> visits = client.await(guide(client).showTwice(visitor, "desk"));
 
         assertThat(visits.stream().map(client::await)).containsExactly(1, 2);
+    }
+
+    @Test
+    void norOneThatBringsItInsideASettledPromise() {
+        Client client = process.client();
+        Reader reader = client.publish("reader", Reader.class, brought -> {
+            Desk desk = brought.get().getFirst();
+            Promise<Integer> noted = desk.note(1);
+            client.release(desk);
+            return noted;
+        });
+        Desk desk = other.await(desk(other, "desk", WEST));
+        other.await(other.create("courier", Courier.class, Blueprint.of(Runner.class, desk).onKernel(WEST)));
+
+        Promise<List<Promise<Integer>>> reads =
+                client.lookup("courier", Courier.class).bringTwice(reader);
+
+        assertThat(client.await(reads).stream().map(client::await)).containsExactly(1, 2);
+    }
+
+    @Test
+    void anObjectIsPublishedThoughEarlierProcessesLeftItMoreLabelsThanARequestHolds() {
+        Client first = process.client();
+        Desk desk = desk(other, "desk", WEST);
+        first.await(first.lookup("desk", Desk.class).listen(first.publish("ear", Desk.Listener.class, Promise::of)));
+        // These are the labels that as many processes would leave, had each passed its object before publishing it.
+        for (long number = 0; number < Limits.TURN_ACTS; number++) {
+            long own = number;
+            first.publish("ear\0" + number, Desk.Listener.class, _ -> Promise.of(own));
+        }
+        first.close();
+
+        Client next = process.restart();
+        next.publish("ear", Desk.Listener.class, Promise::of);
+        next.awaitSaved();
+
+        assertThat(other.await(desk.announce(7))).isEqualTo(7);
     }
 
     private static Guide guide(Client client) {
