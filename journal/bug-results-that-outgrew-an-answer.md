@@ -22,6 +22,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** A turn that reads a feed, and the repeat of a key, weigh their result once more. In such an entry, promises have not yet settled when they arrive, and differ from one read to the next. From 31 MiB, since fences are not weighed.
 
-**What stays.** An entry with over 25,000 promises can still be too large. A promise in an entry whose own value leads to over 32 MiB fails with `TooLarge`, but the feed goes on.
+**What stays.** [Failed promises, and over 25,000 in an entry](bug-feed-stops-at-many-failed-promises.md), needed another fix. A promise in an entry whose own value leads to over 32 MiB fails with `TooLarge`, but the feed goes on.
 
 **Test.** `FeedOfPromisesTest`, `GrownResultsTest`, `WebPortIT.aKeyedResultIsGivenAgain*`.

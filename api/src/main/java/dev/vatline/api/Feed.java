@@ -47,7 +47,7 @@ public final class Feed {
         Head<T> head = head(feed);
         long number = head.last + 1;
         Entry<T> entry = new Entry<>(new Position(number, CurrentTurn.get().uniqueId()), item);
-        feed.put(number, new Slot<>(Optional.empty(), Optional.of(entry)));
+        CurrentTurn.get().putToHandOut(feed, number, new Slot<>(Optional.empty(), Optional.of(entry)));
         save(feed, new Head<>(head.acknowledged, number, Optional.empty()));
         head.awaited.ifPresent(awaited -> awaited.resolver().resolve(List.of(entry)));
     }

@@ -11,6 +11,12 @@ public final class Limits {
     /** All that one turn or one client request sends and saves. */
     public static final int TURN_BYTES = 48 << 20;
 
+    /** The references in one entry of a feed. Their copies fit in a frame beside the largest value. */
+    public static final int FEED_REFERENCES = 200_000;
+
+    /** The promises among them. The step that reads the entry may have to make a new one for each. */
+    public static final int FEED_PROMISES = 50_000;
+
     /** One packet between kernels, or between a client and a kernel. */
     public static final int PACKET_BYTES = 64 << 20;
 

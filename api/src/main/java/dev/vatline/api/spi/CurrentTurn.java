@@ -47,6 +47,9 @@ public abstract class CurrentTurn {
 
     public abstract <K, V> Table<K, V> table(Durable<?> owner);
 
+    /** Saves a row, unless it has more references than one result could carry. */
+    public abstract <K, V> void putToHandOut(Table<K, V> table, K key, V value);
+
     /**
      * The first values of a range, as many as one result can easily carry, and at least one. The turn must pass them on,
      * and they keep any components that this version does not know.

@@ -14,6 +14,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.wire.Act;
@@ -156,7 +157,7 @@ public final class CutReader {
 
         private void step(Key key, Continuation step) {
             boolean hasFailed = step.isCall || rows.get(Key.toBytes(Space.FAILURES, 0, key.minor())) != null;
-            if (vats.contains(key.major()) && !hasFailed) {
+            if (vats.contains(key.major()) && !hasFailed && !HandOuts.owns(step)) {
                 listener.step(
                         key.major(),
                         step.object,

@@ -11,6 +11,7 @@ import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
 import dev.vatline.kernel.vat.MoveTables;
@@ -193,6 +194,10 @@ public final class Scheduler {
 
     private void resume(Vat vat, long id, boolean mayWait) {
         Continuation continuation = continuations.peek(vat.id, id);
+        if (continuation != null && !vat.isSession && HandOuts.owns(continuation)) {
+            turns.handOuts.resume(vat.id, id, continuation);
+            return;
+        }
         if (continuation == null || (mayWait && pacing.holdsBack(vat.id, continuation.object, id))) {
             return;
         }

@@ -21,7 +21,7 @@ public final class SettledValues {
 
     /** Whether a value's settled promises may make it more than one frame can hold. */
     public static boolean fillsFrame(Value value, LongFunction<@Nullable Outcome> outcomes) {
-        long withCopies = sizeBytes(value.references(), outcomes, Integer.MAX_VALUE, Copy.FIXED_BYTES);
+        long withCopies = sizeBytes(value.references(), outcomes, Integer.MAX_VALUE, Copy.FIXED_BYTES, Long.MAX_VALUE);
         return value.sizeBytes() + withCopies > Limits.FRAME_BYTES - SPARE_BYTES;
     }
 
@@ -32,11 +32,16 @@ public final class SettledValues {
      * @param mostEach the most that one value's bytes count as
      */
     public static long sizeBytes(long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach) {
-        return sizeBytes(references, outcomes, mostEach, 0);
+        return sizeBytes(references, outcomes, mostEach, 0, Long.MAX_VALUE);
+    }
+
+    /** Their whole size, or some size over {@code mostBytes}. It stops there, since a failure's text is read with its row. */
+    public static long sizeUpTo(long[] references, LongFunction<@Nullable Outcome> outcomes, long mostBytes) {
+        return sizeBytes(references, outcomes, Integer.MAX_VALUE, 0, mostBytes);
     }
 
     private static long sizeBytes(
-            long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach, int bytesPerName) {
+            long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach, int bytesPerName, long mostBytes) {
         if (!hasPromise(references)) {
             return 0;
         }
@@ -46,6 +51,9 @@ public final class SettledValues {
         for (long[] names = references; names != null; names = pending.poll()) {
             total += (long) bytesPerName * names.length;
             for (long name : names) {
+                if (total > mostBytes) {
+                    return total;
+                }
                 Outcome outcome = Names.isPromise(name) && seen.add(name) ? outcomes.apply(name) : null;
                 total += outcome == null ? 0 : outcome.sizeBytes();
                 if (outcome instanceof Outcome.Data(Value value)) {

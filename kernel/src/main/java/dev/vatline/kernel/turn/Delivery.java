@@ -77,6 +77,9 @@ public interface Delivery {
         return outcome(promise);
     }
 
+    /** Says that the turn's result has a feed's entries, so it must arrive whatever their promises have settled to. */
+    default void noteHandOut() {}
+
     /** The number by which a program knows a step that it can cancel. No other step's can be guessed from it. */
     default long timerOf(long step) {
         return step;

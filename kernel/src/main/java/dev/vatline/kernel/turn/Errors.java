@@ -110,6 +110,10 @@ public final class Errors {
         return notRun("TooLarge", what + " is " + size + ", and the limit is " + limit);
     }
 
+    public static Outcome.Failure entryTooHeavy() {
+        return notRun("TooLarge", "handing out the promises of this feed's entry needs a larger heap than this node has");
+    }
+
     public static Outcome.Failure tooManyReferences(long limit) {
         return notRun(
                 "TooLarge",

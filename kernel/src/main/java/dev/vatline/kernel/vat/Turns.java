@@ -42,6 +42,7 @@ public final class Turns {
     private final Continuations continuations;
     private final Protocol protocol;
     private final VatMeters meters;
+    public final HandOuts handOuts;
     public Observer observer = Observer.NONE;
 
     public ResidentList residents = (afterId, limit) -> List.of();
@@ -71,6 +72,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
+        handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
@@ -243,6 +245,8 @@ public final class Turns {
         private final List<Long> seenFailures = new ArrayList<>();
         private Set<Long> listedRoots = Set.of();
         private Runnable whenSaved = () -> {};
+        private boolean isHandingOut;
+        private HandOuts.@Nullable Plan standIns;
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
             this.vat = vat;
@@ -253,7 +257,7 @@ public final class Turns {
         }
 
         Turn run() {
-            Turn turn = programs.run(this);
+            Turn turn = lighten(programs.run(this));
             if (vat.timerSeal == null && Turns.savesStep(turn)) {
                 var _ = timerSeal();
             }
@@ -263,6 +267,9 @@ public final class Turns {
             if (breach == null && !turn.isParked()) {
                 if (!seenFailures.isEmpty()) {
                     whenSaved(() -> noteLooks(turn));
+                }
+                if (standIns != null) {
+                    whenSaved(standIns::make);
                 }
                 return turn;
             }
@@ -274,8 +281,16 @@ public final class Turns {
             return new Turn(List.of(), outcome, isParked, turn.resolver());
         }
 
+        private Turn lighten(Turn turn) {
+            standIns = isHandingOut ? handOuts.new Plan(vat.id) : null;
+            return standIns == null ? turn : standIns.lighten(turn);
+        }
+
         private Outcome.@Nullable Failure breachBy(Turn turn) {
-            Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
+            Outcome.Failure breach = standIns == null ? null : standIns.refusal();
+            if (breach == null) {
+                breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
+            }
             return breach != null
                     ? breach
                     : Freight.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
@@ -425,6 +440,11 @@ public final class Turns {
         }
 
         @Override
+        public void noteHandOut() {
+            isHandingOut = true;
+        }
+
+        @Override
         public long timerOf(long step) {
             TimerSeal seal = timerSeal();
             return seal == null ? step : seal.seal(step);
@@ -477,7 +497,7 @@ public final class Turns {
         @Override
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
-            return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name);
+            return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name) || (standIns != null && standIns.isStandIn(name));
         }
 
         @Override

@@ -103,6 +103,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public void noteHandOut() {
+        kernel.noteHandOut();
+    }
+
+    @Override
     public @Nullable Trace trace() {
         return kernel.trace();
     }

@@ -5,6 +5,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.RoundTrip;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A table during one turn: its saved rows, under the changes that the turn has made. */
@@ -99,6 +101,22 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     @Override
     public void put(K key, V value) {
+        put(key, value, _ -> {});
+    }
+
+    void putToHandOut(K key, V value) {
+        put(key, value, row -> {
+            if (row.references().length > Limits.FEED_REFERENCES
+                    || Arrays.stream(row.references()).filter(Names::isPromise).count() > Limits.FEED_PROMISES) {
+                throw new ValueException(
+                        ValueException.Kind.TOO_LARGE,
+                        "a feed's entry can have at most " + Limits.FEED_REFERENCES + " different references, and "
+                                + Limits.FEED_PROMISES + " promises among them: append several entries");
+            }
+        });
+    }
+
+    private void put(K key, V value, Consumer<Value> check) {
         Objects.requireNonNull(value, "a table's value cannot be null");
         List<Long> inKey = new ArrayList<>();
         byte[] whole = wholeKey(slot(), key, scope, inKey);
@@ -106,6 +124,7 @@ public final class RowTable<K, V> implements Table<K, V> {
             write(whole, value, out);
             inKey.forEach(out::keep);
         });
+        check.accept(row);
         RoundTrip.require(key, slot().keys().shape());
         RoundTrip.require(value, slot().values());
         change(whole, Optional.of(row), value);
@@ -178,8 +197,10 @@ public final class RowTable<K, V> implements Table<K, V> {
         long settledBytes = 0;
         for (Delivery.SavedRow row; values.size() < limit && (row = scan.next(limit - values.size())) != null; ) {
             bytes += row.sizeBytes();
-            settledBytes +=
-                    SettledValues.sizeBytes(row.value().references(), scope.delivery()::settled, Integer.MAX_VALUE);
+            if (bytes <= HANDED_OUT_BYTES) {
+                settledBytes += SettledValues.sizeUpTo(
+                        row.value().references(), scope.delivery()::settled, HANDED_OUT_SETTLED_BYTES - settledBytes);
+            }
             if ((bytes > HANDED_OUT_BYTES || settledBytes > HANDED_OUT_SETTLED_BYTES) && !values.isEmpty()) {
                 break;
             }

@@ -48,7 +48,6 @@ public final class TurnRunner {
     private final Delivery delivery;
     private final Code code;
     private final long resolver;
-    private final StandIns standIns;
     private Progress progress = Progress.STATE_UNREADABLE;
 
     public TurnRunner(TurnScope scope, Code code) {
@@ -57,7 +56,6 @@ public final class TurnRunner {
         this.code = code;
         scope.runOn(code);
         this.resolver = Step.resolverOf(delivery);
-        this.standIns = new StandIns(scope);
     }
 
     /** Runs a vat's object. */
@@ -92,7 +90,7 @@ public final class TurnRunner {
     }
 
     private Turn guarded(Function<TurnScope, Directory> directories, Supplier<Turn> body) {
-        CurrentTurn.set(new TurnServices(scope, standIns, directories));
+        CurrentTurn.set(new TurnServices(scope, directories));
         code.startBudget();
         try {
             return body.get().deciding(resolver);
@@ -119,10 +117,9 @@ public final class TurnRunner {
             outcome = resolver == Names.NONE ? left(result) : Outcome.Data.NOTHING;
             finishStep(result, state);
         } else {
-            outcome = standIns.lighten(Outcomes.of(result, scope));
+            outcome = Outcomes.of(result, scope);
             scope.saveObjects(state, code);
         }
-        standIns.resolve();
         code.checkBudget();
         return new Turn(scope.finish(), outcome);
     }
@@ -134,7 +131,7 @@ public final class TurnRunner {
     private void finishStep(@Nullable Object result, Value state) {
         Step next = References.handleOf(result) instanceof Step step ? step : null;
         if (next == null && resolver != Names.NONE) {
-            scope.resolve(scope.handle(resolver), standIns.lighten(Outcomes.of(result, scope)));
+            scope.resolve(scope.handle(resolver), Outcomes.of(result, scope));
         }
         // Saving a field can be the first use of the next step's result, so that is decided afterwards.
         scope.saveObjects(state, code);

@@ -30,13 +30,11 @@ final class TurnServices extends CurrentTurn {
     private static final Instant END_OF_TIME = Instant.ofEpochMilli(Act.Await.NEVER - 1);
 
     private final TurnScope scope;
-    private final StandIns standIns;
     private final Delivery delivery;
     private final Function<TurnScope, Directory> directories;
 
-    TurnServices(TurnScope scope, StandIns standIns, Function<TurnScope, Directory> directories) {
+    TurnServices(TurnScope scope, Function<TurnScope, Directory> directories) {
         this.scope = scope;
-        this.standIns = standIns;
         this.delivery = scope.delivery();
         this.directories = directories;
     }
@@ -80,8 +78,13 @@ final class TurnServices extends CurrentTurn {
     }
 
     @Override
+    public <K, V> void putToHandOut(Table<K, V> table, K key, V value) {
+        ((RowTable<K, V>) table).putToHandOut(key, value);
+    }
+
+    @Override
     public <K, V> List<V> handOut(Table<K, V> table, Cursor range, int limit) {
-        standIns.noteHandOut();
+        delivery.noteHandOut();
         return scope.kept().owing(() -> ((RowTable<K, V>) table).firstValues(range, limit));
     }
 

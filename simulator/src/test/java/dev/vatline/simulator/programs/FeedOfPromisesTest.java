@@ -1,6 +1,8 @@
 package dev.vatline.simulator.programs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
@@ -10,6 +12,8 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
 import dev.vatline.simulator.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +21,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import dev.vatline.api.Failure;
+import dev.vatline.values.directory.Move;
 
 /** The values of the settled promises in a feed's entries travel with each page. */
 class FeedOfPromisesTest {
@@ -27,6 +34,7 @@ class FeedOfPromisesTest {
     private static final int RECEIPTS = 40;
 
     private static final int REFUSAL_CHARS = 3_900;
+    private static final int SLIP_BYTES = 1_400;
 
     record Posting(List<Promise<byte[]>> receipts) {}
 
@@ -35,9 +43,13 @@ class FeedOfPromisesTest {
 
         Promise<Void> postRefused(int receipts);
 
+        Promise<Void> postSlips(int slips);
+
         Promise<byte[]> print();
 
-        Promise<byte[]> refuse();
+        Promise<byte[]> slip();
+
+        Promise<byte[]> refuse(int number);
 
         Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after);
 
@@ -67,13 +79,25 @@ class FeedOfPromisesTest {
             Hub self = export(Hub.class, this);
             Feed.append(
                     postings,
-                    new Posting(Stream.generate(self::refuse).limit(receipts).toList()));
+                    new Posting(IntStream.rangeClosed(1, receipts).mapToObj(self::refuse).toList()));
             return Promise.done();
         }
 
         @Override
-        public Promise<byte[]> refuse() {
-            throw new Refusal("x".repeat(REFUSAL_CHARS));
+        public Promise<Void> postSlips(int slips) {
+            Hub self = export(Hub.class, this);
+            Feed.append(postings, new Posting(Stream.generate(self::slip).limit(slips).toList()));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<byte[]> slip() {
+            return Promise.of(new byte[SLIP_BYTES]);
+        }
+
+        @Override
+        public Promise<byte[]> refuse(int number) {
+            throw new Refusal(refusal(number));
         }
 
         @Override
@@ -131,31 +155,99 @@ class FeedOfPromisesTest {
         for (int i = 0; i < RECEIPTS; i++) {
             assertThat(client.await(receipts.get(i))).hasSize(RECEIPT_BYTES).startsWith(i + 1);
         }
-        assertThat(client.await(hub.postings(page.getFirst().position()))).hasSize(1);
-        client.await(client.end("hub"));
-        client.close();
-        world.assertTablesEmpty();
+        assertEndsCleanly(page);
     }
 
-    /** The control for the next. */
-    @Test
-    void anEntryWhosePromisesHaveFailedCanBeRead() {
-        assertReadable(100);
-    }
-
-    @Test
-    @ExpectedToFail("failed promises travel with their entry, and no answer can hold these texts")
-    void soItCanThoughTheirTextsAreLargerThanAnAnswer() {
-        assertReadable(9_000);
-    }
-
-    private void assertReadable(int refusals) {
+    @ParameterizedTest
+    @CsvSource({"300, false", "9000, true", "13000, false"})
+    void soCanOneWhosePromisesHaveFailedWhateverTheirTexts(int refusals, boolean isReadInAStep) {
         client.await(hub.postRefused(refusals));
+        client.await(hub.post(1));
+        world.settle();
+
+        List<Feed.Entry<Posting>> page = client.await(
+                isReadInAStep ? hub.postingsLater(Feed.Position.START) : hub.postings(Feed.Position.START));
+
+        List<Promise<byte[]>> receipts = page.getFirst().item().receipts();
+        assertThat(receipts).hasSize(refusals);
+        for (int i = 0; i < refusals; i++) {
+            Promise<byte[]> receipt = receipts.get(i);
+            Failure failure = catchThrowableOfType(Failure.class, () -> client.await(receipt));
+            assertThat(failure.certainty()).isEqualTo(Failure.Certainty.THREW);
+            assertThat(failure.message()).isEqualTo(refusal(i + 1));
+        }
+        assertEndsCleanly(page);
+    }
+
+    @Test
+    void soCanOneWithTensOfThousandsOfPromises() {
+        int slips = 50_000;
+        client.await(hub.postSlips(slips));
+        client.await(hub.post(1));
         world.settle();
 
         List<Feed.Entry<Posting>> page = client.await(hub.postings(Feed.Position.START));
 
-        assertThat(page.getFirst().item().receipts()).hasSize(refusals);
+        assertThat(page.getFirst().item().receipts())
+                .hasSize(slips)
+                .allMatch(slip -> client.await(slip).length == SLIP_BYTES);
+        assertEndsCleanly(page);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsOutcomesFollowThoughTheEntryIsAcknowledgedAndItsVatMovesOrRestarts(boolean moves) {
+        World two = World.plan().regions("east").nodesPerRegion(2).replicas(1).start();
+        Client reader = two.client("east");
+        Hub far = reader.await(reader.create(
+                "hub", Hub.class, Blueprint.of(Postings.class).onKernel(1 - reader.kernel())));
+        reader.await(far.postRefused(9_000));
+        two.settle();
+
+        Feed.Entry<Posting> entry = reader.await(far.postings(Feed.Position.START)).getFirst();
+        assertThat(entry.item().receipts().getLast().isSettled()).isFalse();
+        var _ = far.postings(entry.position());
+        if (moves) {
+            reader.await(reader.frontDesk().move(Move.to("hub", reader.kernel(), Move.Authority.FORCED)));
+        } else {
+            two.nodeOf("hub").restart();
+        }
+
+        assertThat(entry.item().receipts())
+                .allMatch(receipt -> catchThrowableOfType(Failure.class, () -> reader.await(receipt))
+                        .message()
+                        .endsWith("x"));
+    }
+
+    @Test
+    void anEntryThatWouldFillTheHeapSaysSoAndStays() {
+        World small = World.plan()
+                .regions("east")
+                .nodesPerRegion(1)
+                .replicas(1)
+                .settings(Settings.DEFAULT.with(Caps.DEFAULT.forHeap(256 << 20, 1)))
+                .start();
+        Client reader = small.client("east");
+        Hub heavy = reader.await(reader.create("hub", Hub.class, Blueprint.of(Postings.class)));
+        reader.await(heavy.postRefused(9_000));
+        small.settle();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> reader.await(heavy.postings(Feed.Position.START)))
+                    .hasMessageContaining("needs a larger heap");
+        }
+    }
+
+    private static String refusal(int number) {
+        return number + "x".repeat(REFUSAL_CHARS);
+    }
+
+    /** The consumer has seen every failure, so none is left for the operator. */
+    private void assertEndsCleanly(List<Feed.Entry<Posting>> page) {
+        assertThat(client.await(hub.postings(page.getFirst().position()))).hasSize(1);
+        client.await(client.end("hub"));
+        client.close();
+        world.assertTablesEmpty();
     }
 
     @Test
