@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deliveries {
 
-    private record Call(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {}
+    private record Call(
+            Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {}
 
     private final ClientScope scope;
     private final Executor executor;
@@ -28,7 +29,8 @@ final class Deliveries {
     }
 
     /** @param brought the arguments and what their settled promises hold, each {@linkplain Held#queue queued} */
-    synchronized void accept(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {
+    synchronized void accept(
+            Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {
         if (stopped) {
             brought.forEach(Held::dequeue);
             return;

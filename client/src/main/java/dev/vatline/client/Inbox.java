@@ -92,7 +92,8 @@ final class Inbox {
         if (following.isEmpty()) {
             return;
         }
-        List<List<Held>> insides = following.stream().map(told -> acquire(told, take)).toList();
+        List<List<Held>> insides =
+                following.stream().map(told -> acquire(told, take)).toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
         }

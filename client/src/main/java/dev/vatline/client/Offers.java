@@ -50,11 +50,14 @@ final class Offers {
         }
         waits.stall(session.ready);
         SequencedMap<String, ExportedObject> labelled = scope.exports.publish(label, target(type, object));
-        labelled.entrySet().stream().gather(Gatherers.windowFixed(REQUEST_LABELS)).forEach(lot -> {
-            Draft draft = new Draft(scope.caller());
-            lot.forEach(each -> draft.add(new Draft.Offer(each.getValue().handleOrNew(scope.holdings), each.getKey())));
-            scope.submit(draft);
-        });
+        labelled.entrySet().stream()
+                .gather(Gatherers.windowFixed(REQUEST_LABELS))
+                .forEach(lot -> {
+                    Draft draft = new Draft(scope.caller());
+                    lot.forEach(each ->
+                            draft.add(new Draft.Offer(each.getValue().handleOrNew(scope.holdings), each.getKey())));
+                    scope.submit(draft);
+                });
         return References.proxy(labelled.firstEntry().getValue().handleOrNew(scope.holdings), type);
     }
 

@@ -136,7 +136,7 @@ public final class Scheduler {
         if (vat.isSession && sessions.step(vat.id)) {
             return true;
         }
-        if (vat.isSession && !sessions.hasRoom(vat.id)) {
+        if (vat.isSession && !sessions.mayRead(vat.id)) {
             return false;
         }
         if (vat.inbox.isEmpty() && vat.notices.head() >= vat.noticesFirst) {

@@ -41,7 +41,11 @@ public final class SettledValues {
     }
 
     private static long sizeBytes(
-            long[] references, LongFunction<@Nullable Outcome> outcomes, int mostEach, int bytesPerName, long mostBytes) {
+            long[] references,
+            LongFunction<@Nullable Outcome> outcomes,
+            int mostEach,
+            int bytesPerName,
+            long mostBytes) {
         if (!hasPromise(references)) {
             return 0;
         }

@@ -152,6 +152,11 @@ public final class IdempotencyKeys {
         return session.isLasting ? standIns.reroute(session.id, acts) : acts;
     }
 
+    /** Whether saved calls may be waiting for the session to read its mail. */
+    boolean holdsCalls(Session session) {
+        return session.isLasting && standIns.hasAny(session.id);
+    }
+
     void noteTold(Session session, long promise) {
         if (session.isLasting) {
             standIns.passToObject(session.id, promise);

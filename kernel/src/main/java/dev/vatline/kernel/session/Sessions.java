@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
 public final class Sessions {
+    private static final long LOOK_AGAIN_MILLIS = 10_000;
 
     public final Partings partings;
 
@@ -195,8 +196,25 @@ public final class Sessions {
         return true;
     }
 
-    public boolean hasRoom(long id) {
-        return events.hasRoom(peek(id));
+    /**
+     * Whether a session may read more of its mail, which waits while its client is behind with its events. But calls behind a
+     * repeat wait for that mail, and must run though the client is dead. So a session that has those and no connection reads
+     * on, short of the references for which a client that came back would be cut.
+     */
+    public boolean mayRead(long id) {
+        Session session = peek(id);
+        if (events.hasRoom(session)) {
+            return true;
+        } else if (!keys.holdsCalls(session)) {
+            return false;
+        } else if (!attachments.containsKey(id)) {
+            return session.keptNames < settings.caps().clientReferences() / 2;
+        }
+        // If this leader goes with the client, nothing else would wake the session.
+        if (session.alarmMillis > store.timeMillis() + LOOK_AGAIN_MILLIS) {
+            setAlarm(edit(id), store.timeMillis() + LOOK_AGAIN_MILLIS);
+        }
+        return false;
     }
 
     /** Tells the client of a promise that has settled, if it still holds it. */
@@ -316,9 +334,16 @@ public final class Sessions {
     }
 
     private void watch(Session session, boolean isConnected, long sinceMillis) {
-        alarms.cancel(session.alarmMillis, session.id);
         session.wasConnected = isConnected;
-        session.alarmMillis = sinceMillis + session.lifetimeMillis(settings);
+        setAlarm(session, sinceMillis + session.lifetimeMillis(settings));
+        if (!events.hasRoom(session) && keys.holdsCalls(session)) {
+            wake(session);
+        }
+    }
+
+    private void setAlarm(Session session, long millis) {
+        alarms.cancel(session.alarmMillis, session.id);
+        session.alarmMillis = millis;
         alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 

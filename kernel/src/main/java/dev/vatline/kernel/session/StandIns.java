@@ -86,6 +86,10 @@ record StandIns(Store store, Heap heap, Continuations continuations, Protocol pr
         addToCount(session, -1);
     }
 
+    boolean hasAny(long session) {
+        return count(session) > 0;
+    }
+
     boolean isUnresolved(long session, long name) {
         Entry entry = name != Names.NONE && Names.isPromise(name) ? protocol.clists.peek(session, name) : null;
         return entry != null && entry.isUnresolved();

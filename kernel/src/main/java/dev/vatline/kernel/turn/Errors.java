@@ -111,7 +111,8 @@ public final class Errors {
     }
 
     public static Outcome.Failure entryTooHeavy() {
-        return notRun("TooLarge", "handing out the promises of this feed's entry needs a larger heap than this node has");
+        return notRun(
+                "TooLarge", "handing out the promises of this feed's entry needs a larger heap than this node has");
     }
 
     public static Outcome.Failure tooManyReferences(long limit) {

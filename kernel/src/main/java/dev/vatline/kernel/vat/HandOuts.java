@@ -72,9 +72,10 @@ public record HandOuts(Store store, Caps caps, Continuations continuations, Prot
         /** The turn with a result that can be sent. */
         Turn lighten(Turn turn) {
             List<Act> acts = new ArrayList<>(turn.acts());
-            acts.replaceAll(act -> act instanceof Act.Resolve(long resolver, Outcome result) && resolver == turn.resolver()
-                    ? new Act.Resolve(resolver, lighten(result))
-                    : act);
+            acts.replaceAll(
+                    act -> act instanceof Act.Resolve(long resolver, Outcome result) && resolver == turn.resolver()
+                            ? new Act.Resolve(resolver, lighten(result))
+                            : act);
             Outcome outcome = lighten(turn.outcome());
             endSerial = store.nextSerial();
             return new Turn(acts, outcome, turn.isParked(), turn.resolver());

@@ -497,7 +497,10 @@ public final class Turns {
         @Override
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
-            return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name) || (standIns != null && standIns.isStandIn(name));
+            return name == object()
+                    || (entry != null && entry.isUsable())
+                    || listedRoots.contains(name)
+                    || (standIns != null && standIns.isStandIn(name));
         }
 
         @Override

@@ -260,9 +260,61 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            "a session whose events are unread reads no mail, so it does not learn that a stand-in's wait is over")
     void theyRunThoughTheirProcessDiedWithManyResultsToCome() {
+        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
+        process.crash();
+        operator.await(bob.decide(results.size()));
+        world.run(Duration.ofSeconds(10));
+
+        resolveLate();
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+        client = process.restart();
+        assertThat(client.await(find("ann").note(3))).isEqualTo(3);
+        assertNothingStays();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoTheyIfItDiesOnlyAfterAllTheAnswersHaveCome(boolean withItsLeader) {
+        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
+        SimulatedNode leader = world.leaderOf(client.kernel());
+        world.network().freeze(process.host(), leader.host());
+        operator.await(bob.decide(results.size()));
+        resolveLate();
+        world.run(Duration.ofSeconds(1));
+        assertThat(operator.await(ann.notes())).containsExactly(1L);
+
+        if (withItsLeader) {
+            leader.restart();
+        }
+        process.crash();
+        world.heal();
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aProcessThatWasOnlyCutOffStillGetsAllOfThoseResults() {
+        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
+        var cut = world.network()
+                .partition(
+                        List.of(process.host()),
+                        world.nodes().stream().map(SimulatedNode::host).toList());
+        operator.await(bob.decide(7));
+        resolveLate();
+        world.run(Duration.ofMinutes(2));
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+
+        cut.mend();
+
+        assertThat(results).allMatch(result -> client.await(result) == 7);
+        assertThat(client.await(find("ann").note(3))).isEqualTo(3);
+    }
+
+    private List<Promise<Long>> awaitManyResultsBehindARepeat() {
         sendOnTheSlowPromiseAndDie();
         Desk desk = ann(Way.OBJECT);
         Desk other = client.await(find("bob"));
@@ -272,14 +324,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         List<Promise<Long>> results =
                 Stream.generate(() -> other.echo(pending)).limit(9000).toList();
         client.awaitSaved();
-        process.crash();
-        operator.await(bob.decide(results.size()));
-        world.run(Duration.ofSeconds(10));
-
-        resolveLate();
-        world.run(Duration.ofMinutes(1));
-
-        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+        return results;
     }
 
     @Test

@@ -222,7 +222,8 @@ class OwnObjectsTest extends ClientTestBase {
             return noted;
         });
         Desk desk = other.await(desk(other, "desk", WEST));
-        other.await(other.create("courier", Courier.class, Blueprint.of(Runner.class, desk).onKernel(WEST)));
+        other.await(other.create(
+                "courier", Courier.class, Blueprint.of(Runner.class, desk).onKernel(WEST)));
 
         Promise<List<Promise<Integer>>> reads =
                 client.lookup("courier", Courier.class).bringTwice(reader);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -15,16 +16,15 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import dev.vatline.api.Failure;
-import dev.vatline.values.directory.Move;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values of the settled promises in a feed's entries travel with each page. */
 class FeedOfPromisesTest {
@@ -79,14 +79,18 @@ class FeedOfPromisesTest {
             Hub self = export(Hub.class, this);
             Feed.append(
                     postings,
-                    new Posting(IntStream.rangeClosed(1, receipts).mapToObj(self::refuse).toList()));
+                    new Posting(IntStream.rangeClosed(1, receipts)
+                            .mapToObj(self::refuse)
+                            .toList()));
             return Promise.done();
         }
 
         @Override
         public Promise<Void> postSlips(int slips) {
             Hub self = export(Hub.class, this);
-            Feed.append(postings, new Posting(Stream.generate(self::slip).limit(slips).toList()));
+            Feed.append(
+                    postings,
+                    new Posting(Stream.generate(self::slip).limit(slips).toList()));
             return Promise.done();
         }
 
@@ -199,12 +203,13 @@ class FeedOfPromisesTest {
     void itsOutcomesFollowThoughTheEntryIsAcknowledgedAndItsVatMovesOrRestarts(boolean moves) {
         World two = World.plan().regions("east").nodesPerRegion(2).replicas(1).start();
         Client reader = two.client("east");
-        Hub far = reader.await(reader.create(
-                "hub", Hub.class, Blueprint.of(Postings.class).onKernel(1 - reader.kernel())));
+        Hub far = reader.await(
+                reader.create("hub", Hub.class, Blueprint.of(Postings.class).onKernel(1 - reader.kernel())));
         reader.await(far.postRefused(9_000));
         two.settle();
 
-        Feed.Entry<Posting> entry = reader.await(far.postings(Feed.Position.START)).getFirst();
+        Feed.Entry<Posting> entry =
+                reader.await(far.postings(Feed.Position.START)).getFirst();
         assertThat(entry.item().receipts().getLast().isSettled()).isFalse();
         var _ = far.postings(entry.position());
         if (moves) {
