@@ -17,5 +17,7 @@ Any other statement, such as `opened = now()`, goes on as it did. Parking those 
 **Cost.** More upgrades are refused. A sleeper is parked even where the other field happens to have the right value.
 
 **Still open.** A constructor on one line that looks like the compiler's in every way, and has no initializer above it, compiles as initializers on the class's first line do. Its assignments run as those would.
+The two class files differ only in one line's number, and neither says where its class begins. Counting both as unclear was built and taken out: it passes the test, but refused five correct upgrades
+in `FirstValuesTest`, such as `long n = 2L * early` on its class's line, and would park the sleepers of such a program that runs now. A method on an earlier line would show some of these constructors, but not one that comes first.
 
 **Tests.** `FirstValuesTest.aConstructorsStatementThatUses*` and the four after it, of which `norDoesItInAConstructor*` is expected to fail.

@@ -6,10 +6,9 @@ Found by: a model that read the code.
 
 **Cause.** The releases did not note which parts came late, so that is [worked out from a program's first versions](bug-stricter-checks-hit-old-programs.md). Only the first that had the class was asked.
 
-**Fix.** Each loaded version that has the class must have the field. The same holds for a record's components.
+**Fix.** Each version that has the class must have the field. The same holds for a record's components. One turn loads at most 12 versions or 4 MiB, which at first missed any later gap.
+Taking every field of a longer history for late would have refused harmless upgrades. So the check now waits for a step for each version, whose jar is loaded away from the kernel's thread.
 
-**Cost.** None.
+**Cost.** The first jar that is sent for a release's program with three or more versions waits until each of them has been loaded, once. Hosts have one more kind of step.
 
-**Still open.** One turn loads at most 12 versions or 4 MiB, so a gap after those is missed. Taking every field of such a program for late would refuse harmless upgrades, some with any flag.
-
-**Tests.** `RegistryTest.aFieldThatAReleaseRemoved*`, and `soDoesOneThatItRemoved*`, which is expected to fail.
+**Tests.** `RegistryTest.aFieldThatAReleaseRemoved*`, `soDoesOneThatItRemoved*` and `aFieldThatAllOf*`.

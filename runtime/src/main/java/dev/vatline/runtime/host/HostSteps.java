@@ -9,6 +9,7 @@ import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A host's continuations. */
 interface HostSteps {
@@ -96,6 +97,8 @@ interface HostSteps {
     Promise<Void> awaitLoaded(List<String> digests);
 
     void passedGate(String program);
+
+    Promise<Void> searchVersion(String program, int version, Set<String> lacked);
 
     Promise<ProgramInfo> releaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach);
 

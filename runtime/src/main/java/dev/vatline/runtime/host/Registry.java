@@ -7,7 +7,6 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.ProgramCache;
-import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.vat.ObjectType;
@@ -36,6 +35,7 @@ record Registry(
         Table<String, Set<String>> inheritedDoubts,
         Table<String, byte[]> jars,
         ProgramCache cache,
+        SchemaHistory past,
         Hosts hosts,
         Waits waits) {
     /**
@@ -58,8 +58,6 @@ record Registry(
     }
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
-    private static final int MOST_VERSIONS_LOADED = 12;
-    private static final int MOST_BYTES_LOADED = 4 << 20;
 
     Promise<ProgramInfo> release(String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach) {
         Optional<Schema> schema = check(name, jar, intent);
@@ -84,7 +82,7 @@ record Registry(
         String digest = Jar.digest(jar);
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
             var _ = cache.get(digest, () -> jar).requireDeployable();
-            return Optional.of(schemaOf(digest, jar));
+            return Optional.of(past.schemaOf(digest, jar));
         }
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
@@ -92,7 +90,7 @@ record Registry(
         } else if (intent == FrontDesk.Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
         }
-        Schema saved = saved(name, before);
+        Schema saved = past.saved(name, before);
         Collection<ObjectType> types =
                 cache.get(digest, () -> jar).requireDeployable().durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types));
@@ -195,11 +193,11 @@ record Registry(
         List<String> notes = new ArrayList<>();
         if (!digests.contains(digest)) {
             jars.put(digest, jar);
-            Schema schema = stored(digest);
+            Schema schema = past.stored(digest);
             if (schema.parts().isEmpty()) {
                 notes.add("the program " + name + " cannot be loaded, so its next upgrade may not be fully checked");
             }
-            schemas.put(name, before == null ? schema : new Upgrade(saved(name, at), schema).merged());
+            schemas.put(name, before == null ? schema : new Upgrade(past.saved(name, at), schema).merged());
             digests = append(digests, digest);
             boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
             current = isOlder ? current : digests.size();
@@ -261,7 +259,7 @@ record Registry(
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel judges the versions that it runs by their history, so that comes first.
         if (at.digests().size() > 1 || histories.containsKey(name)) {
-            sent.add(host.keepHistory(name, exact(name, at)));
+            sent.add(host.keepHistory(name, past.exact(name, at)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
@@ -292,58 +290,6 @@ record Registry(
 
     private static Set<String> union(Set<String> some, Set<String> others) {
         return Stream.concat(some.stream(), others.stream()).collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    /** The program's schema. One that the first release wrote, which took an {@code EnumSet} for any set, is put right once. */
-    private Schema exact(String name, Registration at) {
-        Schema saved = Objects.requireNonNull(schemas.get(name));
-        if (saved.isExact()) {
-            return saved;
-        }
-        Schema exact = saved.madeExact(stored(at.digests().getLast()));
-        schemas.put(name, exact);
-        return exact;
-    }
-
-    /** All that the program's versions could have saved. */
-    private Schema saved(String name, Registration at) {
-        Schema saved = Objects.requireNonNull(schemas.get(name));
-        if (saved.hasHistory()) {
-            return saved;
-        }
-        Schema newest = stored(at.digests().getLast());
-        return (saved.isExact() ? saved : saved.madeExact(newest)).withHistory(earliest(at, newest), newest);
-    }
-
-    /** The schemas of as many of the first versions as one turn has time to load. */
-    private List<Schema> earliest(Registration at, Schema newest) {
-        List<Schema> versions = new ArrayList<>();
-        long loadedBytes = 0;
-        for (String digest : at.digests()) {
-            Schema schema = digest.equals(at.digests().getLast()) ? newest : stored(digest);
-            if (schema.parts().isEmpty()) {
-                break;
-            }
-            versions.add(schema);
-            loadedBytes += Objects.requireNonNull(jars.get(digest)).length;
-            if (versions.size() == MOST_VERSIONS_LOADED || loadedBytes > MOST_BYTES_LOADED) {
-                break;
-            }
-        }
-        return versions;
-    }
-
-    private Schema stored(String digest) {
-        try {
-            return schemaOf(digest, Objects.requireNonNull(jars.get(digest)));
-        } catch (ProgramRefused _) {
-            // This release refuses what an earlier one ran, and an upgrade is the way out.
-            return new Schema(new TreeMap<>(), true, true);
-        }
-    }
-
-    private Schema schemaOf(String digest, byte[] jar) {
-        return Schema.of(jar, cache.get(digest, () -> jar).durableTypes());
     }
 
     private Promise<ProgramInfo> info(String name) {

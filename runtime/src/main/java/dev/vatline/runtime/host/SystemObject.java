@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -472,12 +473,12 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
-        return loading().whenLoaded(program, jar, steps -> steps.releaseNow(program, jar, intent, reach));
+        return whenReady(program, jar, steps -> steps.releaseNow(program, jar, intent, reach));
     }
 
     @Override
     public Promise<Void> checkRelease(String program, byte[] jar, Intent intent) {
-        return loading().whenLoaded(program, jar, steps -> steps.checkReleaseNow(program, jar, intent));
+        return whenReady(program, jar, steps -> steps.checkReleaseNow(program, jar, intent));
     }
 
     @Override
@@ -540,6 +541,11 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Void> awaitLoaded(List<String> digests) {
         return loading().awaitLoaded(digests);
+    }
+
+    @Override
+    public Promise<Void> searchVersion(String program, int version, Set<String> lacked) {
+        return past().searchVersion(program, version, lacked);
     }
 
     @Override
@@ -662,7 +668,24 @@ public final class SystemObject extends Reception {
     private Registry registry() {
         requireHost();
         return new Registry(
-                programs, schemas, histories, inheritedDoubts, jars, kernelPrograms.cache(), hosts, this::waitFor);
+                programs,
+                schemas,
+                histories,
+                inheritedDoubts,
+                jars,
+                kernelPrograms.cache(),
+                past(),
+                hosts,
+                this::waitFor);
+    }
+
+    private SchemaHistory past() {
+        return new SchemaHistory(programs, schemas, jars, kernelPrograms.cache(), loading(), this::waitFor);
+    }
+
+    /** Saves a step that runs once a jar can be checked. */
+    private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
+        return loading().whenLoaded(program, jar, past().searchForGaps(program), step);
     }
 
     private Loading loading() {

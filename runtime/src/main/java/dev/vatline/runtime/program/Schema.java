@@ -4,6 +4,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -130,11 +131,31 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
      * added again is late too.
      */
     private static boolean cameWithItsParent(String path, Part part, List<Schema> earliest) {
-        String parent = path.contains("#") ? path.substring(0, path.indexOf('#')) : part.parent();
-        List<Schema> withParent = earliest.stream()
-                .filter(version -> version.parts.containsKey(parent))
+        return earliest.stream().anyMatch(version -> version.parts.containsKey(firstParent(path, part)))
+                && earliest.stream().noneMatch(version -> version.hasOnlyTheParent(path, part));
+    }
+
+    private static String firstParent(String path, Part part) {
+        return path.contains("#") ? path.substring(0, path.indexOf('#')) : part.parent();
+    }
+
+    private boolean hasOnlyTheParent(String path, Part part) {
+        return parts.containsKey(firstParent(path, part)) && !parts.containsKey(path);
+    }
+
+    /** The paths of the fields and components that a version could have saved their parent without. */
+    public List<String> lackedBy(Schema version) {
+        return parts.entrySet().stream()
+                .filter(each -> each.getValue().canBeLate() && version.hasOnlyTheParent(each.getKey(), each.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
-        return !withParent.isEmpty() && withParent.stream().allMatch(version -> version.parts.containsKey(path));
+    }
+
+    /** This, with the fields and components at these paths marked as late. */
+    public Schema withLate(Set<String> paths) {
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        all.replaceAll((path, part) -> part.canBeLate() && paths.contains(path) ? part.marked(Mark.LATE) : part);
+        return new Schema(all, isExact, hasHistory);
     }
 
     /** Whether no version has had an unsorted collection in a place where that one has a sorted one. */

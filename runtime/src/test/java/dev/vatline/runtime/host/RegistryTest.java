@@ -14,11 +14,12 @@ import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistryTest {
     private static final long HOST = Names.host(0);
@@ -120,13 +121,21 @@ class RegistryTest {
     }
 
     @Test
-    @ExpectedToFail("a release noted nothing of it, and one turn loads only a program's first 12 versions or 4 MiB")
     void soDoesOneThatItRemovedInItsThirteenthVersion() {
         assertThat(changeOfAFieldThatCameBackAfter(12)).contains("its first value has changed");
     }
 
+    @Test
+    void aFieldThatAllOfAReleasesVersionsHadCanStartAsAnything() {
+        assertThat(changeAfter(12, "always = 1", "always = 2")).doesNotContain("Failure");
+    }
+
     private String changeOfAFieldThatCameBackAfter(int versions) {
-        String source = "class App extends Durable<Void> { %s static final int VERSION = %d; }";
+        return changeAfter(versions, "n = 1", "n = 2");
+    }
+
+    private String changeAfter(int versions, String before, String after) {
+        String source = "class App extends Durable<Void> { long always = 1; %s static final int VERSION = %d; }";
         release(source.formatted("long n = 1;", 1), FrontDesk.Intent.DEPLOY);
         for (int version = 2; version <= versions + 2; version++) {
             finish(release(
@@ -135,7 +144,7 @@ class RegistryTest {
         byte[] jar = Jars.compile(source.formatted("long n = 1;", 0));
         Schema unmarked = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
         bench.ask(HOST, "inheritHistory", "app", new Schema(unmarked.parts(), true, false));
-        return release(source.formatted("long n = 2;", 0), FrontDesk.Intent.UPGRADE)
+        return release(source.formatted("long n = 1;", 0).replace(before, after), FrontDesk.Intent.UPGRADE)
                 .outcome()
                 .toString();
     }
@@ -205,6 +214,11 @@ class RegistryTest {
     private static Turn release(Bench bench, String source, FrontDesk.Intent intent) {
         Turn loading = bench.call(HOST, "release", "app", Jars.compile(source), intent);
         List<Act.Await> steps = Bench.acts(loading, Act.Await.class);
+        // The jar's own wait comes after those for the search of earlier versions, if there is one.
+        Deque<Act.Await> search = new ArrayDeque<>(steps.subList(0, steps.size() - 3));
+        while (!search.isEmpty()) {
+            search.addAll(Bench.acts(bench.resume(search.remove()), Act.Await.class));
+        }
         bench.settle(steps.getLast().promises()[0], Outcome.Data.NOTHING);
         Turn releasing = bench.resume(steps.get(steps.size() - 2));
         bench.resume(steps.getLast());
