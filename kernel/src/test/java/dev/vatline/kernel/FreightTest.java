@@ -65,6 +65,23 @@ class FreightTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, true", "600, false"})
+    void eachStepsWaitForEachUnresolvedPromiseIsCounted(int steps, boolean fits) {
+        share("promises", bob, 0);
+        script.on("wait", play -> {
+            long[] awaited = play.delivery.outcome(kept(play)).references();
+            times(play, () -> {
+                long id = play.delivery.fresh(Names.Kind.RECORD);
+                play.act(new Act.Await(id, play.self(), value("done"), awaited, awaited.length, Act.Await.NEVER));
+            });
+        });
+
+        Outcome outcome = client.ask(ann, "wait " + steps);
+
+        assertThat(outcome instanceof Outcome.Failure failure ? failure.type() : "").isEqualTo(fits ? "" : "TooLarge");
+    }
+
     @Test
     void aCallLeavesOutThePromisesThatHaveRetiredSinceItsTargetSettled() {
         settleThroughManyPromises(ann);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Weighs what the kernel adds to the messages of one turn or request, all of which is in memory until its batch ends. Each message
  * has its own copy of every reference that it leads to, and of the path by which each promise among them, or its target, has settled.
+ * Each step is noted with every promise that it waits for.
  */
 public final class Freight {
     private static final int COPY_BYTES = 100;
@@ -25,6 +26,9 @@ public final class Freight {
 
     /** In the promise's own kernel that frame arrives at once, so its watcher is in the same batch. */
     private static final int WATCHED_AT_HOME_BYTES = 1000;
+
+    /** A step has a row of its own for each unresolved promise that it awaits. */
+    private static final int WAITER_BYTES = 240;
 
     /** A path is in a frame and in the log's record of that frame. */
     private static final int PATH_COPIES = 2;
@@ -57,13 +61,27 @@ public final class Freight {
                 }
                 case Act.Resolve resolve -> freight.addCopies(resolve.outcome().references());
                 case Act.Answer answer -> freight.addCopies(answer.outcome().references());
+                case Act.Await await -> freight.addWaiters(await.promises());
                 default -> {}
             }
         }
         freight.addCopies(outcome.references());
         return freight.bytes > mostBytes
-                ? Errors.overLimit("the memory in bytes for the references that are sent", freight.bytes, mostBytes)
+                ? Errors.overLimit("the memory in bytes for the references that are sent or awaited", freight.bytes, mostBytes)
                 : null;
+    }
+
+    /** Steps that each await one promise are bounded by the limit on saves. */
+    private void addWaiters(long[] promises) {
+        if (promises.length > 1) {
+            NameIndex seen = new NameIndex();
+            for (long promise : promises) {
+                if (!seen.contains(promise)) {
+                    seen.add(promise);
+                    bytes += Names.isPromise(promise) && clists.outcome(holder, promise) == null ? WAITER_BYTES : 0;
+                }
+            }
+        }
     }
 
     private void addCopies(long[] references) {
