@@ -5,27 +5,47 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.runtime.program.Meter;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The turn that a thread began last. It counts as running while the kernel applies and saves its effects, too. */
 public final class RunningTurn {
+    /** A held turn lets go of a longer message, so only its hash is kept here. */
+    private static final int KEPT_MESSAGE_BYTES = 4096;
+
     private final RunningTurns.Desk desk;
-    private final Object opening;
+    private final RunningTurns.Opening opening;
     private final String vatName;
     private final long object;
-    private final byte[] message;
+    private final byte @Nullable [] shortMessage;
+    private final int longMessageHash;
     private final long timeMillis;
     private final boolean isOnTrial;
     private final long allocatedBeforeBytes;
     private long firstId;
 
-    RunningTurn(RunningTurns.Desk desk, Delivery delivery, Object opening, boolean isOnTrial) {
+    RunningTurn(RunningTurns.Desk desk, Delivery delivery, RunningTurns.Opening opening, boolean isOnTrial) {
         this.desk = desk;
         this.opening = opening;
         this.isOnTrial = isOnTrial;
         vatName = delivery.vatName();
         object = delivery.object();
-        message = delivery.message().bytes();
+        byte[] message = delivery.message().bytes();
+        shortMessage = message.length <= KEPT_MESSAGE_BYTES ? message : null;
+        longMessageHash = shortMessage == null ? Arrays.hashCode(message) : 0;
         timeMillis = delivery.timeMillis();
+        allocatedBeforeBytes = Meter.THREADS.getCurrentThreadAllocatedBytes();
+    }
+
+    /** The same turn, in the later step in which it takes effect. */
+    RunningTurn(RunningTurns.Desk desk, RunningTurn held) {
+        this.desk = desk;
+        opening = held.opening;
+        isOnTrial = held.isOnTrial;
+        vatName = held.vatName;
+        object = held.object;
+        shortMessage = held.shortMessage;
+        longMessageHash = held.longMessageHash;
+        timeMillis = held.timeMillis;
         allocatedBeforeBytes = Meter.THREADS.getCurrentThreadAllocatedBytes();
     }
 
@@ -62,9 +82,11 @@ public final class RunningTurn {
         return opening;
     }
 
-    /** Writes it down, in case the process ends with no warning. */
-    void writeDown(Charge charge) {
-        desk.write(this, new Culprit(0, object, Arrays.hashCode(message), charge, timeMillis));
+    /** Writes it down if it may be what ended the last leader, in case the process ends with no warning. */
+    void writeDownIfDoubted() {
+        if (opening.isOnProbation(timeMillis) || isOnTrial) {
+            desk.write(this, new Culprit(0, object, messageHash(), chargeOnFailure(), timeMillis));
+        }
     }
 
     @SuppressWarnings("EnumOrdinal") // Each charge is another accusation.
@@ -72,8 +94,12 @@ public final class RunningTurn {
         if (firstId == 0) {
             firstId = new SplittableRandom().nextLong(1, 1L << 62);
         }
-        Culprit culprit = new Culprit(firstId + charge.ordinal(), object, Arrays.hashCode(message), charge, timeMillis);
+        Culprit culprit = new Culprit(firstId + charge.ordinal(), object, messageHash(), charge, timeMillis);
         desk.write(this, culprit);
         return culprit;
+    }
+
+    private int messageHash() {
+        return shortMessage == null ? longMessageHash : Arrays.hashCode(shortMessage);
     }
 }

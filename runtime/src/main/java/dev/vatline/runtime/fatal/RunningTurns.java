@@ -27,7 +27,7 @@ public final class RunningTurns {
     static final class Opening {
         private long firstTurnMillis = -1;
 
-        private boolean isOnProbation(long nowMillis) {
+        boolean isOnProbation(long nowMillis) {
             if (firstTurnMillis < 0) {
                 firstTurnMillis = nowMillis;
             }
@@ -85,9 +85,18 @@ public final class RunningTurns {
             Desk desk = own.get();
             RunningTurn turn = new RunningTurn(desk, delivery, opening, isOnTrial);
             desk.replace(turn);
-            if (opening.isOnProbation(delivery.timeMillis()) || isOnTrial) {
-                turn.writeDown(turn.chargeOnFailure());
-            }
+            turn.writeDownIfDoubted();
+            delivery.whenSaved(() -> resume(turn));
+        }
+    }
+
+    /** A turn with large values takes effect in a later step, which can end its node too. */
+    private void resume(RunningTurn turn) {
+        Desk desk = own.get();
+        if (!turn.equals(desk.turn)) {
+            RunningTurn resumed = new RunningTurn(desk, turn);
+            desk.replace(resumed);
+            resumed.writeDownIfDoubted();
         }
     }
 

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.wire.Outcome;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's turn is accused, and another node leads next. */
 class CulpritsTest {
@@ -43,6 +48,25 @@ class CulpritsTest {
                 culprit.write(out);
                 next.culprits.hear(Decoder.whole(out.finish(), Culprit::read));
             }
+        }
+
+        /** The turn takes effect in a later step, after another turn. Whatever counts as running then is accused. */
+        void failInHeldTurn(Leader next, String text) {
+            List<Runnable> effects = new ArrayList<>();
+            Programs programs = culprits.around(_ -> new Turn(List.of(), Outcome.Data.NOTHING));
+            InvocationHandler holding = (_, method, arguments) -> method.getName().equals("whenSaved")
+                    ? effects.add((Runnable) arguments[0])
+                    : method.invoke(kernel, arguments);
+            Delivery held = (Delivery)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Delivery.class}, holding);
+            kernel = new Bench(_ -> programs.run(held));
+            kernel.call(OBJECT, "open", text);
+            var _ = culprits.stepEnded();
+            open().call(OBJECT + 4, "open", 1);
+
+            effects.forEach(Runnable::run);
+            running.all().forEach(turn -> culprits.accuse(turn, turn.chargeOnFailure()));
+            culprits.tick(100).forEach(next.culprits::hear);
         }
 
         boolean parks(long object, int argument) {
@@ -81,6 +105,17 @@ class CulpritsTest {
         assertThat(second.parks(OBJECT, 1)).isTrue();
         assertThat(second.turns).isEqualTo(2);
         assertThat(second.parks(OBJECT, 1)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void aHeldTurnThatEndsTwoNodesAsItTakesEffectIsParked(int characters) {
+        String text = "x".repeat(characters);
+        first.failInHeldTurn(second, text);
+        second.failInHeldTurn(third, text);
+
+        assertThat(third.kernel.call(OBJECT, "open", text + "y").isParked()).isFalse();
+        assertThat(third.kernel.call(OBJECT, "open", text).isParked()).isTrue();
     }
 
     @Test
