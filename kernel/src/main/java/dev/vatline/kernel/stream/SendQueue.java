@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class SendQueue {
     static final long SHARED = Long.MAX_VALUE;
 
-    /** The one queue of the heavy flows, while they are too finely interleaved to have one each. */
+    /** The one queue of the heavy flows, while they are too finely interleaved to have one each, or a long backlog is going again. */
     private static final long MERGED = SHARED - 1;
 
     private static final int MOST_OWN_RUNS = 512;
+
+    /** What must go again counts as a long backlog from this many quanta: 8 MiB, which is more than a link may have under way. */
+    private static final int LONG_BACKLOG_QUANTA = 128;
 
     /** Past this many runs, all flows share. That bounds this memory, and the gaps that the receiver must remember. */
     private static final int MOST_RUNS = 4096;
@@ -148,7 +151,7 @@ final class SendQueue {
         add(id, bundle.firstSequence(), bundle.lastSequence(), bundle.costFrom(0));
     }
 
-    /** Replaces everything with one shared run. */
+    /** Replaces everything with one run, whose flows are not known. If it is long, new light frames do not wait for it. */
     void restart(long firstSequence, long lastSequence, long runCost) {
         shared.runs.clear();
         shared.cost = 0;
@@ -158,7 +161,7 @@ final class SendQueue {
         cost = 0;
         runs = 0;
         if (firstSequence <= lastSequence) {
-            add(SHARED, firstSequence, lastSequence, runCost);
+            add(runCost > LONG_BACKLOG_QUANTA * quantum ? MERGED : SHARED, firstSequence, lastSequence, runCost);
         }
     }
 
@@ -198,17 +201,16 @@ final class SendQueue {
         if (turns != null && isInTurn) {
             turns.served(chunk.cost(), !named.runs.isEmpty());
         }
-        if (queue.runs.isEmpty() && own.remove(queue.id) != null && own.isEmpty()) {
-            turns = null;
-        }
+        removeIfEmpty(queue);
         return chunk;
     }
 
     /** Leaves out a bundle that has been acknowledged, if it was waiting to go again. */
     void skip(Bundle bundle) {
-        Run run = shared.runs.peek();
-        if (run != null && run.nextSequence == bundle.firstSequence()) {
-            advance(shared, bundle.lastSequence() + 1, bundle.costFrom(run.nextChunk));
+        Queue queue = startsWith(shared, bundle.firstSequence()) ? shared : own.get(MERGED);
+        if (queue != null && startsWith(queue, bundle.firstSequence())) {
+            advance(queue, bundle.lastSequence() + 1, bundle.costFrom(queue.runs.element().nextChunk));
+            removeIfEmpty(queue);
         }
     }
 
@@ -231,6 +233,12 @@ final class SendQueue {
             oldest = firstSequence(queue) < firstSequence(oldest) ? queue : oldest;
         }
         return oldest;
+    }
+
+    private void removeIfEmpty(Queue queue) {
+        if (queue.runs.isEmpty() && own.remove(queue.id) != null && own.isEmpty()) {
+            turns = null;
+        }
     }
 
     private long waitingCost(long flow) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.frame.Frame;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A link with no room, on which each frame is a bundle of its own. */
@@ -35,6 +37,24 @@ class SendQueueTest {
             last[flow] = sequence;
         }
         assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aLongBacklogThatGoesAgainDelaysNoLightFlowAndIsNotOvertakenByAHeavyOne() {
+        int backlog = 200_000;
+        flows.addAll(Collections.nCopies(backlog, 0L));
+        queue.restart(1, backlog, backlog * bundle(1).costFrom(0));
+        seal(Collections.nCopies(2000, 0L));
+        seal(List.of(LIGHT_FLOW));
+
+        assertThat(queue.isSharedLight()).isTrue();
+        assertThat(take(SendQueue.SHARED, false)).isEqualTo(flows.size());
+        LongStream.rangeClosed(1, 10).forEach(acknowledged -> queue.skip(bundle(acknowledged)));
+        for (long sequence = 11; sequence < flows.size(); sequence++) {
+            assertThat(take(queue.next(), true)).isEqualTo(sequence);
+        }
+        assertThat(queue.isEmpty()).isTrue();
+        assertThat(queue.cost()).isZero();
     }
 
     private void seal(List<Long> batch) {
