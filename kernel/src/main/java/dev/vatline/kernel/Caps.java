@@ -63,6 +63,11 @@ public record Caps(
         return nodeBytes / 580;
     }
 
+    /** How many seams a move or a merge may hand over. They all go in one step, which takes a few seconds at the most. */
+    public long seamsAtOnce() {
+        return Math.min(500_000, nodeBytes / 1000);
+    }
+
     /** The largest packet that a client may send. */
     public int packetBytes() {
         return valueBytes() * (Limits.PACKET_BYTES / Limits.VALUE_BYTES);

@@ -45,6 +45,12 @@ final class Machine implements Kernel {
     private long workNanos;
 
     private long workSinceNanos;
+
+    private boolean areAlarmsBehind;
+
+    /** How many alarms may ring beyond those of a step, since as many have been set while others were overdue. */
+    private long owedAlarms;
+
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -155,15 +161,7 @@ final class Machine implements Kernel {
     @Override
     public boolean work(int budget) {
         long startNanos = pressure.nanos();
-        for (int rung = 0; rung < STEP_ALARMS && alarmMillis() <= store.timeMillis(); rung++) {
-            long deadlineMillis = alarmMillis();
-            Alarms.Alarm alarm = alarms.takeFirst();
-            agenda.workFor(alarm.vat());
-            if (!hosting.inheriting.holdsBack(deadlineMillis, alarm)) {
-                hosting.scheduler.ring(alarm, new Slice(store, pressure));
-            }
-            protocol.router.endStep();
-        }
+        ringAlarms();
         for (int steps = 0; steps < budget && !store.isBatchFull(); ) {
             int taken = writeHeldPart() + runTask(budget - steps);
             steps += taken;
@@ -175,7 +173,7 @@ final class Machine implements Kernel {
         boolean admitsHeavyWork = pressure.admitsHeavyWork();
         return agenda.hasTask(admitsHeavyWork)
                 || (admitsHeavyWork && hosting.heldTurns.isWriting())
-                || alarmMillis() <= store.timeMillis();
+                || isAlarmDue();
     }
 
     @Override
@@ -364,7 +362,9 @@ final class Machine implements Kernel {
 
     @Override
     public Page examine(Query query) {
-        return Examination.page(store, hosting.facts, query);
+        return query.sieve() == Query.Sieve.STOPS
+                ? new Page(store.timeMillis(), hosting.moving.stoppedSince(query.subject()), 0, List.of())
+                : Examination.page(store, hosting.facts, query);
     }
 
     @Override
@@ -395,6 +395,37 @@ final class Machine implements Kernel {
     public boolean repair(Repair.Batch batch) {
         hosting.moving.hold(batch.holdsMoves());
         return (batch.repairs().isEmpty() || !hosting.retiring.isHandingOver()) && protocol.repairing.apply(batch);
+    }
+
+    /**
+     * All vats' alarms are in one queue. So while that is behind, they ring at least as fast as they are set, or one vat's would keep the others' waiting
+     * without end. The turns that set more wait meanwhile, since they too stop at a full batch.
+     */
+    private void ringAlarms() {
+        owedAlarms = areAlarmsBehind ? owedAlarms + alarms.takeSetCount() : 0;
+        for (int rung = 0; rung < STEP_ALARMS && isAlarmDue(); rung++) {
+            ringFirstAlarm();
+        }
+        for (; owedAlarms > 0 && !store.isBatchFull() && isAlarmDue(); owedAlarms--) {
+            ringFirstAlarm();
+        }
+        areAlarmsBehind = isAlarmDue();
+        // Those that other alarms have set carry on work that is meant to go in small steps.
+        var _ = alarms.takeSetCount();
+    }
+
+    private void ringFirstAlarm() {
+        long deadlineMillis = alarmMillis();
+        Alarms.Alarm alarm = alarms.takeFirst();
+        agenda.workFor(alarm.vat());
+        if (!hosting.inheriting.takes(deadlineMillis, alarm)) {
+            hosting.scheduler.ring(alarm, new Slice(store, pressure));
+        }
+        protocol.router.endStep();
+    }
+
+    private boolean isAlarmDue() {
+        return alarmMillis() <= store.timeMillis();
     }
 
     /** Held turns fill memory, so they go ahead of all other heavy work. Returns how many steps that counts as. */

@@ -136,6 +136,9 @@ public sealed interface Fact {
     /** A move from this kernel. Once its vat has stopped here, what the vat has may be in neither kernel for a while. */
     record Leaving(VatMove move, boolean hasStopped) implements Fact {}
 
+    /** A vat that has stopped for a move. The kernel's system vat stands for any that its leader does not remember. */
+    record Stopped(long vat) implements Fact {}
+
     /** A vat or a client's session. */
     record Hosted(
             long id,

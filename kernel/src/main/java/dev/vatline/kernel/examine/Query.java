@@ -27,7 +27,9 @@ public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix
         /** The promises that have the most queued. */
         LARGEST,
         /** Only {@link Fact.Total}s. */
-        TOTALS;
+        TOTALS,
+        /** No rows, but the vats that have {@linkplain Fact.Stopped stopped} since the subject, which is a time. */
+        STOPS;
 
         public boolean isRanking() {
             return this == OLDEST || this == LARGEST;

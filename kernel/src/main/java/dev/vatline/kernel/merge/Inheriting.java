@@ -15,6 +15,7 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.stream.Successors.Doubt;
 import dev.vatline.kernel.vat.Vats;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -22,6 +23,15 @@ import java.util.Objects;
  * frame, a task or an alarm could make it act on one, and each of those waits for the last page.
  */
 public final class Inheriting {
+    private static final int ALARMS_AT_ONCE = 16;
+    private static final Key FIRST = new Key(0, 0);
+    private static final Key END = new Key(Long.MAX_VALUE, 0);
+
+    /** The details of the alarms that carry on with work which is too much for one step. */
+    private static final int EARLY_ALARMS = 0;
+
+    private static final int KEPT_ENTRIES = 1;
+
     private final Store store;
     private final Agenda agenda;
     private final Alarms alarms;
@@ -30,6 +40,11 @@ public final class Inheriting {
     private final Protocol protocol;
     private final Successors successors;
     private final Table<Alarms.Alarm> earlyAlarms;
+
+    /** How far that work has got. A new leader starts with what is left. */
+    private Key nextAlarm = FIRST;
+
+    private Key nextEntry = FIRST;
 
     public Inheriting(Store store, Agenda agenda, Alarms alarms, Vats vats, KernelRows rows, Protocol protocol) {
         this.store = store;
@@ -48,11 +63,11 @@ public final class Inheriting {
             protocol.abandonments.strand(notice.kernel(), position);
         }
         if (notice.heir() == store.kernel() && notice.stage() == MergeStage.MERGED) {
-            for (Key key : earlyAlarms.allKeys()) {
-                alarms.set(key.major(), Objects.requireNonNull(earlyAlarms.remove(key.major(), key.minor())));
-            }
+            nextAlarm = FIRST;
+            setSomeAgain();
         } else if (notice.heir() == store.kernel() && notice.stage() == MergeStage.FLUSHED) {
-            protocol.retirement.reviewAllKept();
+            nextEntry = FIRST;
+            reviewSomeKept();
         }
         Links links = protocol.links;
         MergeFrame heard = new MergeFrame.Heard(store.kernel(), links.sent(notice.kernel()));
@@ -70,8 +85,16 @@ public final class Inheriting {
         agenda.add(Names.isPromise(ready.subject()) ? Agenda.Kind.PLACE : Agenda.Kind.VAT, ready.subject());
     }
 
-    /** Keeps an alarm that has come due before the last page, and returns whether it did. */
-    public boolean holdsBack(long deadlineMillis, Alarms.Alarm alarm) {
+    /** Keeps an alarm that has come due before the last page, or acts on one of its own. Returns whether it did either. */
+    public boolean takes(long deadlineMillis, Alarms.Alarm alarm) {
+        if (alarm.kind() == Alarms.Kind.BACKLOG && Names.isSystemVat(alarm.vat())) {
+            if (alarm.detail() == EARLY_ALARMS) {
+                setSomeAgain();
+            } else {
+                reviewSomeKept();
+            }
+            return true;
+        }
         boolean isEarly = successors.isTakingOver() && vats.has(alarm.vat()) && !protocol.homes.isHere(alarm.vat());
         if (isEarly) {
             earlyAlarms.put(deadlineMillis, alarm.id(), alarm);
@@ -86,6 +109,31 @@ public final class Inheriting {
             protocol.links.close(kernel);
             protocol.retirement.notePassed(kernel);
         }
+    }
+
+    /** It goes on with a deadline of zero, so that no later alarm rings before these. */
+    private void setSomeAgain() {
+        List<Key> keys = earlyAlarms.keys(nextAlarm, END, ALARMS_AT_ONCE);
+        for (Key key : keys) {
+            alarms.set(key.major(), Objects.requireNonNull(earlyAlarms.remove(key.major(), key.minor())));
+        }
+        if (keys.size() == ALARMS_AT_ONCE) {
+            nextAlarm = keys.getLast();
+            goOn(EARLY_ALARMS, 0);
+        }
+    }
+
+    private void reviewSomeKept() {
+        Key next = protocol.retirement.reviewKeptFrom(nextEntry);
+        if (next != null) {
+            nextEntry = next;
+            goOn(KEPT_ENTRIES, store.timeMillis() + 1);
+        }
+    }
+
+    private void goOn(int work, long deadlineMillis) {
+        long id = store.fresh(Names.Kind.RECORD);
+        alarms.set(deadlineMillis, new Alarms.Alarm(Alarms.Kind.BACKLOG, Names.systemVat(store.kernel()), id, work));
     }
 
     private static Doubt doubt(boolean followsLoss) {

@@ -46,6 +46,7 @@ public final class Retiring {
     private final Protocol protocol;
     private final Links links;
     private final long pageBytes;
+    private final long mostSeams;
     private final Table<MergeOut> merge;
 
     /** For each kernel that this phase waits for, the last of its frames that must pass. */
@@ -71,6 +72,7 @@ public final class Retiring {
         this.protocol = protocol;
         links = protocol.links;
         pageBytes = 2L * settings.chunkBytes();
+        mostSeams = settings.caps().seamsAtOnce();
         merge = store.table(Space.MERGE, MergeOut::write, MergeOut::read);
         awaited = store.table(Space.AWAITED_KERNELS, (sequence, out) -> out.number(sequence), Decoder::number);
         MergeOut saved = merge.peek(0, 0);
@@ -156,7 +158,10 @@ public final class Retiring {
 
     private boolean isOver(MergeOut peeked) {
         return switch (peeked.phase) {
-            case ANNOUNCING -> haveAnswered() && isEmpty() && !protocol.abandonments.awaitsRepair();
+            case ANNOUNCING -> haveAnswered()
+                    && isEmpty()
+                    && !protocol.abandonments.awaitsRepair()
+                    && protocol.seams.size() <= mostSeams;
             case SHIPPING -> links.backlogBytes(peeked.heir) < WINDOW_PAGES * pageBytes;
             case SHIPPED -> haveAnswered() || (protocol.abandonments.awaitsRepair() && hasHeard(peeked.heir));
             case TURNING ->

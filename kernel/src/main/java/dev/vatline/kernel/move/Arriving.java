@@ -141,8 +141,11 @@ public final class Arriving {
             return;
         }
         if (move.phase == Phase.RECEIVING) {
+            if (!rows.walk(move.vat, VatRows.WAITING, move.walk, rows.pageBytes, key -> dropWaiting(move.vat, key))) {
+                return;
+            }
             move.phase = Phase.DISCARDING;
-            rows.walk(move.vat, VatRows.WAITING, new RowWalk(), Long.MAX_VALUE, key -> dropWaiting(move.vat, key));
+            move.walk = new RowWalk();
         } else if (move.phase == Phase.SETTLING) {
             settled(move.vat);
         }

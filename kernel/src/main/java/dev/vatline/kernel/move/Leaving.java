@@ -59,6 +59,7 @@ public final class Leaving {
     private final Map<Long, Long> copiedMillis = new HashMap<>();
 
     private final List<VatMove> departures = new ArrayList<>();
+    final RecentStops stops;
     long nowMillis;
 
     public Leaving(
@@ -78,6 +79,7 @@ public final class Leaving {
         this.rows = rows;
         this.shipping = shipping;
         this.protocol = protocol;
+        stops = new RecentStops(store);
     }
 
     /** The object must be here, and its vat must not be leaving. */
@@ -177,6 +179,8 @@ public final class Leaving {
             giveUp(edit(peeked), "it could not be stopped, because some kernel does not answer");
         } else if (peeked.phase == Phase.COPYING && rows.changedValueBytes(peeked.vat) > Limits.PACKET_BYTES) {
             giveUp(edit(peeked), "one of its turns has touched more saved values than can be copied at once");
+        } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendChains(peeked.vat)) {
+            giveUp(edit(peeked), "it keeps too many failed calls to hand over at once: retry or dismiss its failures");
         } else if (dueMillis(peeked) <= nowMillis) {
             MoveOut move = edit(peeked);
             switch (move.phase) {
@@ -187,6 +191,7 @@ public final class Leaving {
                 }
                 case COPYING -> {
                     move.enter(Phase.STOPPED);
+                    stops.add(move.vat);
                     heldTurns.remove(move.vat);
                     vats.noteBacklog(vats.edit(move.vat), false);
                     move.isSendingHeads = true;
@@ -252,7 +257,10 @@ public final class Leaving {
     private boolean isReadyToStop(MoveOut move) {
         boolean hasTriedToCatchUp =
                 times(move).heardMillis - copiedMillis.getOrDefault(move.vat, nowMillis) >= CATCH_UP_MILLIS;
-        return isCopied(move) && (isWithinWindow(move) || hasTriedToCatchUp) && !protocol.seams.hasAnyWithoutObject();
+        return isCopied(move)
+                && (isWithinWindow(move) || hasTriedToCatchUp)
+                && protocol.seams.size() <= rows.mostSeams
+                && !protocol.seams.hasAnyWithoutObject();
     }
 
     /** When a move whose copy is whole is given up, if its vat has not been stopped. */

@@ -3,6 +3,7 @@ package dev.vatline.kernel.move;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.order.Router;
 import dev.vatline.kernel.vat.MoveOut;
@@ -80,6 +81,11 @@ public final class Moving {
                                         move.receivedBytes,
                                         !move.isCopy())))
                 .toList();
+    }
+
+    /** The vats that have stopped to leave since a time of this kernel. */
+    public List<Fact> stoppedSince(long timeMillis) {
+        return leaving.stops.since(timeMillis);
     }
 
     public List<VatMove> takeDepartures() {

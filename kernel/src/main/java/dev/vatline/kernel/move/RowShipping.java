@@ -1,8 +1,11 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.CopiedRow;
+import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
@@ -29,6 +32,9 @@ public final class RowShipping {
 
     /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
     private static final int PUBLISHED_OBJECTS = 8;
+
+    /** What a message or a copy takes in the heap when it is handed over, apart from its value. */
+    private static final int FRAME_PART_BYTES = 700;
 
     /** These go ahead, since a target finds waiting calls through them if it must discard those. */
     private static final List<Space> QUEUE_HEADS = List.of(Space.STALLS, Space.PACES);
@@ -107,6 +113,19 @@ public final class RowShipping {
                 || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0;
     }
 
+    /** Whether the heap has room to send all of a vat's kept chains in one step, as its cut does. */
+    boolean canSendChains(long vat) {
+        long leftBytes = rows.mostChainBytes;
+        for (long id : chains.minors(vat, 0, (int) (leftBytes / FRAME_PART_BYTES))) {
+            Continuation kept = continuations.peek(vat, id);
+            leftBytes -= FRAME_PART_BYTES + (kept == null ? 0 : heapBytes(kept.asCall().steps()));
+            if (leftBytes < FRAME_PART_BYTES) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Sends the last rows. All others must have gone, and the changes to them. */
     void sendCut(MoveOut move, String version) {
         for (long id : takeChains(move.vat)) {
@@ -182,8 +201,10 @@ public final class RowShipping {
             case Mail.Delivery(Call call) -> send(move, bytes, call, false);
             case Call call -> send(move, bytes, call, rows.isTriedCall(move.vat, bytes));
             case Mail.Told told -> {
+                long toldBytes = told.answer().sizeBytes() + sizeOf(protocol.handover.answersTo(told.answer()));
                 move.last = protocol.handover.send(move.target, move.last, bytes, told);
-                yield told.answer().sizeBytes();
+                move.sentBytes += bytes.length + toldBytes;
+                yield toldBytes;
             }
             default -> copy(move, bytes);
         };
@@ -192,8 +213,31 @@ public final class RowShipping {
     }
 
     private long send(MoveOut move, byte[] key, Call call, boolean isFirstAdopted) {
+        long sizeBytes = call.steps().sizeBytes() + sizeOf(protocol.handover.answersTo(call.steps()));
         move.last = protocol.handover.send(move.target, move.last, key, call, isFirstAdopted);
-        return call.steps().sizeBytes();
+        move.sentBytes += key.length + sizeBytes;
+        return sizeBytes;
+    }
+
+    private static long sizeOf(List<Answer> answers) {
+        return answers.stream().mapToLong(Answer::sizeBytes).sum();
+    }
+
+    /** About how much heap it takes to send a chain, with the answers that its promises have. */
+    private long heapBytes(Steps chain) {
+        long bytes = 0;
+        for (Parcel parcel : chain.toList()) {
+            bytes += heapBytes(parcel.value().sizeBytes(), parcel.copies());
+        }
+        for (Answer answer : protocol.handover.answersTo(chain)) {
+            bytes += heapBytes(answer.outcome().sizeBytes(), answer.copies());
+        }
+        return bytes;
+    }
+
+    /** A value that is larger than a part is not read. Any other is in its row, a frame, the outbox and the log. */
+    private long heapBytes(long valueBytes, List<Copy> copies) {
+        return FRAME_PART_BYTES * (1L + copies.size()) + (valueBytes > 2L * store.partBytes() ? 0 : 4 * valueBytes);
     }
 
     private void flush(MoveOut move) {

@@ -62,6 +62,12 @@ public final class VatRows {
     /** How many bytes of rows are copied between two seals. Other vats' calls wait behind a page at each replica, so it is small. */
     public final long pageBytes;
 
+    /** No vat is stopped while its kernel has more. */
+    final long mostSeams;
+
+    /** Nor is one whose kept chains would take more of the heap. */
+    final long mostChainBytes;
+
     private final Store store;
     private final Heap heap;
     private final Continuations continuations;
@@ -79,6 +85,8 @@ public final class VatRows {
             Parking parking,
             Protocol protocol) {
         pageBytes = Math.ceilDiv(settings.chunkBytes(), 4);
+        mostSeams = settings.caps().seamsAtOnce();
+        mostChainBytes = Math.min(512 << 20, settings.caps().nodeBytes() / 2);
         this.store = store;
         this.heap = heap;
         this.continuations = continuations;

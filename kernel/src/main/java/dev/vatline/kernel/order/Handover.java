@@ -53,6 +53,20 @@ public final class Handover {
         }
     }
 
+    /** The answers that would follow a waiting call. */
+    public List<Answer> answersTo(Steps steps) {
+        return steps.hasTickets()
+                ? steps.toList().stream()
+                        .flatMap(parcel -> transit.answersTo(parcel.copies()).stream())
+                        .toList()
+                : List.of();
+    }
+
+    /** The answers that would follow a waiting answer. */
+    public List<Answer> answersTo(Answer answer) {
+        return transit.answersTo(answer.copies());
+    }
+
     public long send(int kernel, long last, MoveFrame frame) {
         return send(kernel, last, _ -> frame);
     }

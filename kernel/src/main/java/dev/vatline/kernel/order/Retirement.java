@@ -13,6 +13,7 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.stream.Successors;
 import dev.vatline.wire.Outcome;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -124,14 +125,16 @@ public final class Retirement {
         put(holder, name, entry);
     }
 
-    /** Looks again at the entries that were kept until a merge was flushed. */
-    public void reviewAllKept() {
-        for (Key key : kept.allKeys()) {
+    /** Looks again at some of the entries that were kept until a merge was flushed. Returns where to go on, or null at the end. */
+    public @Nullable Key reviewKeptFrom(Key from) {
+        List<Key> keys = kept.keys(from, new Key(Long.MAX_VALUE, 0), KEPT_ENTRIES + 1);
+        for (Key key : keys.subList(0, Math.min(keys.size(), KEPT_ENTRIES))) {
             if (homes.isHere(key.major())) {
                 kept.remove(key.major(), key.minor());
                 clists.doubt(key.major(), key.minor());
             }
         }
+        return keys.size() > KEPT_ENTRIES ? keys.getLast() : null;
     }
 
     private void put(long vat, long name, @Nullable Entry entry) {

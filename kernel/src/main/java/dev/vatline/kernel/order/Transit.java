@@ -82,6 +82,20 @@ public final class Transit {
         return tickets.peek(ticket, 0) instanceof Ticket.Owned owned ? owned : null;
     }
 
+    /** The answers that have come for these copies, and for those in their answers. */
+    List<Answer> answersTo(List<Copy> copies) {
+        List<Answer> answers = new ArrayList<>(0);
+        List<Copy> all = new ArrayList<>(copies);
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i) instanceof Copy.OfPromise promise
+                    && tickets.peek(promise.ticket(), 0) instanceof Ticket.Answered(Answer answer)) {
+                answers.add(answer);
+                all.addAll(answer.copies());
+            }
+        }
+        return answers;
+    }
+
     void own(long ticket, long holder, long promise) {
         tickets.put(ticket, 0, new Ticket.Owned(holder, promise));
     }

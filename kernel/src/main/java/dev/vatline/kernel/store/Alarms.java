@@ -24,7 +24,10 @@ public final class Alarms {
         PARTING,
         /** The id is a continuation that is due, and has been put in order with the others of its deadline. */
         TIED,
-        /** The vat has more alarms to set again, from the id in the detail up. Its deadline is zero, so no later alarm rings meanwhile. */
+        /**
+         * The vat has more alarms to set again, from the id in the detail up. Its deadline is zero, so no later alarm rings
+         * meanwhile. For a system vat, which never moves, the detail names what is left to do after a merge.
+         */
         BACKLOG
     }
 
@@ -52,6 +55,7 @@ public final class Alarms {
     private final NavigableSet<Key> near = new TreeSet<>();
 
     private Key horizon = new Key(0, 0);
+    private long setCount;
 
     public Alarms(Store store) {
         this.store = store;
@@ -62,10 +66,18 @@ public final class Alarms {
 
     public void set(long deadlineMillis, Alarm alarm) {
         alarms.add(deadlineMillis, alarm.id, alarm);
+        setCount++;
         Key key = new Key(deadlineMillis, alarm.id);
         if (key.compareTo(horizon) < 0 && near.add(key) && near.size() > 2 * NEAR_ALARMS) {
             horizon = near.removeLast();
         }
+    }
+
+    /** How many have been set since the last call. */
+    public long takeSetCount() {
+        long count = setCount;
+        setCount = 0;
+        return count;
     }
 
     /** Returns whether it was set. */

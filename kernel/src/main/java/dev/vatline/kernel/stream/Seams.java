@@ -82,7 +82,12 @@ public final class Seams {
         update(close.ticket(), seam);
     }
 
-    /** The tickets of the seams at some objects. There are few, since each lasts only until its close has come. */
+    /** Each lasts only until its close has come, so there are few unless some kernel is silent or far behind. */
+    public long size() {
+        return seams.size();
+    }
+
+    /** The tickets of the seams at some objects. It reads all the seams. */
     public long[] at(LongPredicate objects) {
         return seams.allKeys().stream()
                 .mapToLong(Key::major)

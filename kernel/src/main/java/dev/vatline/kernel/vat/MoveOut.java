@@ -37,7 +37,9 @@ public final class MoveOut {
     /** The position of its last frame to the target. */
     public long last = Position.NONE;
 
+    /** Its rows, and once it has stopped, what waited for it too. */
     public long sentBytes;
+
     public long confirmedBytes;
 
     /** What had been sent with the last page of its saved rows so far. */
@@ -71,7 +73,7 @@ public final class MoveOut {
     }
 
     public VatMove describe(int source) {
-        return new VatMove(vat, name, source, target, confirmedBytes, isCut());
+        return new VatMove(vat, name, source, target, canBeGivenUp() ? confirmedBytes : sentBytes, isCut());
     }
 
     public void enter(Phase next) {

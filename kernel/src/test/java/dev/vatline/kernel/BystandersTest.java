@@ -1,0 +1,97 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One vat floods a queue that it shares with Ann, who has no part in that. */
+class BystandersTest {
+    private static final int FLOOD = 5000;
+
+    private final Script script = new Script(Settings.DEFAULT.withChunkBytes(4 << 10));
+    private final Caller client = script.client;
+    private final long flooder = script.vat("flooder", 1);
+    private final long ann = script.vat("ann", 1);
+    private int flooded;
+
+    BystandersTest() {
+        script.on("flooded", _ -> flooded++);
+        script.on("light", _ -> script.seen.add(String.valueOf(flooded)));
+    }
+
+    @Test
+    void herTimerFiresWhileALoopSetsOverdueOnes() {
+        int[] pages = {0};
+        script.on("page", play -> {
+            IntStream.range(0, 200).forEach(_ -> setTimer(play, "due", 1));
+            if (++pages[0] < 300) {
+                long id = play.delivery.fresh(Names.Kind.RECORD);
+                play.act(new Act.Await(id, play.self(), value("page"), new long[0], 0, Act.Await.NEVER));
+            }
+        });
+        script.on("due", _ -> {});
+        script.on("nap", play -> setTimer(play, "woke", play.delivery.timeMillis() + 20));
+        script.on("woke", _ -> script.seen.add("woke"));
+        script.rig.machines.get(1).crawl();
+        client.tell(flooder, "page");
+        client.tell(ann, "nap");
+
+        script.rig.clock.runUntil("she woke", () -> !script.seen.isEmpty());
+
+        assertThat(pages[0]).isLessThan(100);
+    }
+
+    @Test
+    void herCallAfterAHealDoesNotWaitForTheBacklogOfTheCut() {
+        long sink = script.vat("sink", 2);
+        long bob = script.vat("bob", 2);
+        script.on("flood", play -> IntStream.range(0, FLOOD)
+                .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
+        script.on("call", play -> play.tell(play.argument(0), "light"));
+        script.rig.network.freeze(1, 2, 20_000);
+        client.ask(flooder, "flood", sink);
+        script.rig.clock.runFor(15_000);
+        script.rig.machines.get(1).use(kernel -> kernel.routeChanged(2));
+        script.rig.clock.runUntil("the flood had begun to arrive", () -> flooded > 0);
+
+        client.tell(ann, "call", bob);
+        script.rig.clock.runUntil("all had come", () -> flooded == FLOOD && !script.seen.isEmpty());
+
+        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
+        script.finish();
+    }
+
+    @Test
+    @ExpectedToFail("a kernel's directory is one vat, which reads its mail in order")
+    void herRequestToTheDirectoryDoesNotWaitForTheFloodsRequests() {
+        script.on("flood", play -> {
+            IntStream.range(0, 50).forEach(_ -> play.tell(Names.host(1), "flooded"));
+            if (play.number() > 1) {
+                play.tell(play.self(), "flood " + (play.number() - 1));
+            }
+        });
+        script.on("call", play -> play.tell(Names.host(1), "light"));
+        script.rig.machines.get(1).crawl();
+        client.tell(flooder, "flood " + FLOOD / 50);
+        script.rig.clock.runUntil("the flood had begun to arrive", () -> flooded > FLOOD / 10);
+
+        client.tell(ann, "call");
+        script.rig.clock.runUntil("hers had come", () -> !script.seen.isEmpty());
+
+        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 2);
+    }
+
+    private static void setTimer(Play play, String word, long dueMillis) {
+        long id = play.delivery.fresh(Names.Kind.RECORD);
+        play.act(new Act.Await(id, play.self(), value(word), new long[0], 1, dueMillis));
+    }
+}
