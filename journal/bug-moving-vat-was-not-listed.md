@@ -9,6 +9,6 @@ Found by: an independent tester (a model), on real nodes. The same fault in the 
 **Fix.** A command reads all kernels, waits until each vat that has stopped for a move has arrived, and reads them again. A target that takes over ten seconds counts as silent.
 Decisions that found nothing follow their ids to the new kernel. A vat that left while it was being shown is read again.
 
-**Cost.** These commands and the console read everything twice, and a list of incidents keeps every id in memory. A vat that completes two moves during one command can still be missed.
+**Cost.** These commands and the console read everything twice, and a list of incidents keeps every id in memory. A vat that moves twice needed [a second fix](bug-vat-that-moved-twice-was-not-listed.md).
 
 **Test.** `IncidentsOfMovingVatsTest` runs each command at thirty moments of a move, in both directions.

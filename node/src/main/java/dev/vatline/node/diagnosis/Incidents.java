@@ -31,7 +31,7 @@ public record Incidents(
         Space space,
         @Nullable String vat,
         @Nullable String type) {
-    private static final int MOST_READINGS = 5;
+    private static final int MOST_ROUNDS = 4;
     private static final Comparator<Incident> OLDEST_FIRST =
             Comparator.comparingLong(Incident::timeMillis).thenComparingLong(it -> Incident.parse(it.id()));
 
@@ -122,16 +122,15 @@ public record Incidents(
 
     /**
      * Visits each once, and returns the kernels where they were last seen, by their ids. Kernels are read at different
-     * moments, so one reading misses a vat that is moving. The next begins when every such vat has arrived. One that sees a
-     * vat in a new kernel may have caught only some of its incidents there, which would upset their order.
+     * moments, so one reading misses a vat that is moving. One that sees a vat in a new kernel may have caught only some of its
+     * incidents there, which would upset their order.
      */
     private Map<Long, Integer> locate(Consumer<Incident> visitor) {
         Map<Long, Integer> kernels = new HashMap<>();
         read(kernels, visitor);
-        boolean hasAnyMoved = true;
-        for (int reading = 1; hasAnyMoved && reading < MOST_READINGS; reading++) {
-            probe.awaitArrivals();
-            hasAnyMoved = read(kernels, visitor);
+        boolean[] hasAnyMoved = {true};
+        for (int round = 0; hasAnyMoved[0] && round < MOST_ROUNDS; round++) {
+            Rereading.run(probe, () -> hasAnyMoved[0] = read(kernels, visitor));
         }
         return kernels;
     }

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -133,8 +134,16 @@ public final class Probe {
         return silent.contains(kernel);
     }
 
-    /** Waits until each vat that is between two kernels now has arrived. A target that takes too long counts as silent. */
-    void awaitArrivals() {
+    void noteSilent(int kernel) {
+        silent.add(kernel);
+    }
+
+    /**
+     * Waits until each vat that is between two kernels now has arrived. A target that takes too long counts as silent.
+     *
+     * @return each kernel's time when it was asked. Vats that it stops from then on have not been waited for.
+     */
+    Map<Integer, Long> awaitArrivals() {
         List<VatMove> moves = new ArrayList<>();
         sweep(kernels(), Query.of(Range.all(Space.LEAVING_VATS)), (_, fact) -> {
             if (fact instanceof Fact.Leaving(VatMove move, boolean hasStopped) && hasStopped) {
@@ -142,7 +151,9 @@ public final class Probe {
             }
             return true;
         });
+        Map<Integer, Long> askedMillis = new TreeMap<>(clocks);
         moves.forEach(this::awaitArrival);
+        return askedMillis;
     }
 
     private void awaitArrival(VatMove move) {

@@ -157,8 +157,7 @@ public record VatContents(
                 });
         search.run();
         if (found.isEmpty()) {
-            probe.awaitArrivals();
-            search.run();
+            Rereading.run(probe, search);
         }
         if (found.isEmpty() && name.matches("#\\d+\\.\\d+")) {
             Optional.ofNullable(new Locator(probe).vat(Words.name(name, Names.Kind.RECORD)))

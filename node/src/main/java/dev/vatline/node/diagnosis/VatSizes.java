@@ -124,10 +124,9 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
                     }
                     return true;
                 });
-        // The first search misses a vat that is between two kernels.
+        // This comes first, since a kernel at which a vat takes long to arrive then counts as silent.
         search.run();
-        probe.awaitArrivals();
-        search.run();
+        Rereading.run(probe, search);
         probe.sweep(
                 kernels,
                 Query.of(

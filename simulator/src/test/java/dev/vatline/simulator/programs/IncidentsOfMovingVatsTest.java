@@ -9,7 +9,11 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Decide.Action;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
@@ -20,8 +24,12 @@ import dev.vatline.simulator.programs.RetriedFailuresTest.Book;
 import dev.vatline.simulator.programs.RetriedFailuresTest.Ledger;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,6 +133,88 @@ class IncidentsOfMovingVatsTest {
                                             .toList())
                     .hasSize(1);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parked", "failures", "vats", "show"})
+    void aVatThatDodgesTwoReadingsIsStillListed(String command) {
+        prepareToDodge(command);
+        Probe probe = dodgedProbe(command, 2);
+
+        assertThat(count(command, probe)).isEqualTo(command.equals("failures") ? LINES.size() : 1);
+        assertThat(moves).isEqualTo(2);
+        assertThat(probe.silentKernels()).isEmpty();
+    }
+
+    @Test
+    void aListThatAVatDodgesEveryTimeSaysThatItIsIncomplete() {
+        prepareToDodge("parked");
+        Probe probe = dodgedProbe("parked", Integer.MAX_VALUE);
+
+        assertThat(count("parked", probe)).isZero();
+        assertThat(probe.silentKernels()).isNotEmpty();
+    }
+
+    private void prepareToDodge(String command) {
+        if (command.equals("parked")) {
+            client.create("a", Stumbler.class, Blueprint.of(Clumsy.class).onKernel(0))
+                    .stumble();
+        } else {
+            failToWrite();
+        }
+        world.run(Duration.ofSeconds(5));
+    }
+
+    /** The vat leaves its kernel just before that is read, and after all the others have been. */
+    private Probe dodgedProbe(String command, int dodges) {
+        Space listed = switch (command) {
+            case "parked" -> Space.PARKED_TURNS;
+            case "failures" -> Space.FAILURES;
+            default -> Space.VATS;
+        };
+        AdminClient operator = world.operator("east");
+        Map<AdminRequest.Examine, CompletableFuture<AdminReply>> reading = new LinkedHashMap<>();
+        Administration dodged = (request, patience) -> moves < dodges
+                        && request instanceof AdminRequest.Examine examine
+                        && examine.query().ranges().stream().anyMatch(range -> range.space() == listed)
+                ? reading.computeIfAbsent(examine, _ -> new CompletableFuture<>())
+                : operator.ask(request, patience);
+        Probe.Waiter waiter = reply -> {
+            for (boolean isHome : reading.isEmpty() ? List.<Boolean>of() : List.of(false, true)) {
+                int home = moves % 2 == 0 ? 0 : 3;
+                if (isHome) {
+                    client.await(client.frontDesk().move(Move.to("a", 3 - home, Move.Authority.FORCED)));
+                    world.run(Duration.ofSeconds(2));
+                    moves++;
+                }
+                reading.forEach((request, answer) -> {
+                    if ((request.kernel() == home) == isHome) {
+                        answer.complete(world.await(operator.ask(request)));
+                    }
+                });
+            }
+            reading.clear();
+            return world.await(reply);
+        };
+        return new Probe(dodged, waiter, (_, _) -> {});
+    }
+
+    private static long count(String command, Probe probe) {
+        return switch (command) {
+            case "parked" ->
+                new Incidents(probe, Space.PARKED_TURNS, "a", null).list(10).total();
+            case "failures" ->
+                new Incidents(probe, Space.FAILURES, "a", null).list(10).total();
+            case "vats" ->
+                VatSizes.list(probe, "a", VatSizes.Order.NAME, 10, VatSizes.Counting.NONE).vats().stream()
+                        .filter(vat -> !vat.isClient())
+                        .count();
+            default ->
+                VatContents.of(probe, "a", new VatContents.Selection(10, Names.NONE, Names.NONE))
+                        .objects()
+                        .items()
+                        .size();
+        };
     }
 
     private void failToWrite() {
