@@ -8,11 +8,14 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
@@ -53,6 +56,41 @@ class KeyLifetimeTest {
         world.skip(Duration.ofHours(26));
         send(isHttp);
         assertThat(client.await(desk.notes())).containsExactly(5L, 5L);
+    }
+
+    /** Each node in turn is lost or cut off while the token is revoked. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+    void aKeyOutlivesItsTokenThoughThatIsRevokedDuringAFault(int node, boolean isKilled) {
+        Grant grant = new Grant(Founding.ADMIN, false, List.of("desk"));
+        Token old = new Token("old", Tokens.digest("secret"), grant);
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(old))));
+        world.run(Duration.ofSeconds(1));
+        post(world.clientProcess("first", "east", options -> options.withToken("secret"))
+                .client());
+
+        SimulatedNode victim = world.node("east-" + node);
+        if (isKilled) {
+            victim.crash();
+        } else {
+            List<Host> others = world.hosts().stream().filter(host -> !host.equals(victim.host())).toList();
+            world.network().partition(List.of(victim.host()), others);
+        }
+        assertThat(world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Revoke("old")))))
+                .isNotInstanceOfAny(AdminReply.Refused.class, AdminReply.Unavailable.class);
+        world.run(Duration.ofSeconds(30));
+        post(client);
+        world.heal();
+        world.run(Duration.ofSeconds(90));
+        post(client);
+
+        assertThat(client.await(desk.notes())).containsExactly(5L);
+    }
+
+    private static void post(Client caller) {
+        Scope scope = References.handleOf(caller.frontDesk()).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message("note", List.of(5L), scope), scope));
+        caller.await(caller.frontDesk().callOnce("payment", "same", "desk", chain));
     }
 
     @Test
