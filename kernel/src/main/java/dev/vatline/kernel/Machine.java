@@ -171,9 +171,7 @@ final class Machine implements Kernel {
         }
         workNanos += pressure.nanos() - startNanos;
         boolean admitsHeavyWork = pressure.admitsHeavyWork();
-        return agenda.hasTask(admitsHeavyWork)
-                || (admitsHeavyWork && hosting.heldTurns.isWriting())
-                || isAlarmDue();
+        return agenda.hasTask(admitsHeavyWork) || (admitsHeavyWork && hosting.heldTurns.isWriting()) || isAlarmDue();
     }
 
     @Override

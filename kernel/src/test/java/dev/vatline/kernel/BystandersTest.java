@@ -54,8 +54,10 @@ class BystandersTest {
     void herCallAfterAHealDoesNotWaitForTheBacklogOfTheCut() {
         long sink = script.vat("sink", 2);
         long bob = script.vat("bob", 2);
-        script.on("flood", play -> IntStream.range(0, FLOOD)
-                .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
+        script.on(
+                "flood",
+                play -> IntStream.range(0, FLOOD)
+                        .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
         script.on("call", play -> play.tell(play.argument(0), "light"));
         script.rig.network.freeze(1, 2, 20_000);
         client.ask(flooder, "flood", sink);

@@ -79,7 +79,8 @@ class FreightTest {
 
         Outcome outcome = client.ask(ann, "wait " + steps);
 
-        assertThat(outcome instanceof Outcome.Failure failure ? failure.type() : "").isEqualTo(fits ? "" : "TooLarge");
+        assertThat(outcome instanceof Outcome.Failure failure ? failure.type() : "")
+                .isEqualTo(fits ? "" : "TooLarge");
     }
 
     @Test

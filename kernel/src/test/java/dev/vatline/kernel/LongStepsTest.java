@@ -28,9 +28,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LongStepsTest {
     private static final int MANY = 6000;
 
-    private final Script script = new Script(Settings.DEFAULT
-            .withChunkBytes(4 << 10)
-            .with(Caps.DEFAULT.forHeap(20 << 20, 1)));
+    private final Script script =
+            new Script(Settings.DEFAULT.withChunkBytes(4 << 10).with(Caps.DEFAULT.forHeap(20 << 20, 1)));
     private final Caller client = script.client;
 
     @Test
@@ -39,18 +38,26 @@ class LongStepsTest {
         long holder = script.vat("holder", 2);
         List<Long> resolvers = new ArrayList<>();
         script.on("offer", play -> {
-            List<Act.MakePromise> made = IntStream.range(0, 1000).mapToObj(_ -> play.makePromise()).toList();
+            List<Act.MakePromise> made =
+                    IntStream.range(0, 1000).mapToObj(_ -> play.makePromise()).toList();
             made.forEach(it -> resolvers.add(it.resolver()));
-            play.act(new Act.Save(play.self(), value("", resolvers.stream().mapToLong(it -> it).toArray())));
-            play.tell(play.argument(0), "hold", made.stream().mapToLong(Act.MakePromise::promise).toArray());
+            play.act(new Act.Save(
+                    play.self(),
+                    value("", resolvers.stream().mapToLong(it -> it).toArray())));
+            play.tell(
+                    play.argument(0),
+                    "hold",
+                    made.stream().mapToLong(Act.MakePromise::promise).toArray());
         });
         script.on("hold", play -> {
             play.act(new Act.Save(play.makeObject(), play.delivery.message()));
             LongStream.of(play.delivery.message().references()).forEach(promise -> play.tell(promise, "tick"));
         });
-        script.on("resolve", play -> resolvers
-                .subList(play.number(), play.number() + 1000)
-                .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.self())))));
+        script.on(
+                "resolve",
+                play -> resolvers
+                        .subList(play.number(), play.number() + 1000)
+                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.self())))));
         for (int done = 0; done < MANY; done += 1000) {
             client.ask(ann, "offer", holder);
         }
@@ -63,7 +70,8 @@ class LongStepsTest {
         assertThat(script.kernel(1).census().seams()).isEqualTo(MANY);
 
         assertThat(client.await(script.move(ann, 1, 0)))
-                .isInstanceOfSatisfying(Outcome.Failure.class, it -> assertThat(it.type()).isEqualTo("MoveFailed"));
+                .isInstanceOfSatisfying(
+                        Outcome.Failure.class, it -> assertThat(it.type()).isEqualTo("MoveFailed"));
 
         script.rig.clock.runFor(100_000);
         assertThat(client.await(script.move(ann, 1, 0))).isInstanceOf(Outcome.Data.class);
@@ -77,11 +85,13 @@ class LongStepsTest {
         long ann = script.vat("ann", 1);
         Act.MakePromise promised = client.makePromise();
         script.on("trip", play -> play.returns(Errors.notCallable().asRan()));
-        script.on("chain", play -> IntStream.range(0, 20).forEach(_ -> {
-            long result = play.call(play.argument(0), value("trip"));
-            Value then = new Value(new byte[isInTheAnswer ? 10 : 3000], new long[] {play.argument(1)});
-            play.act(new Act.Send(result, then, Names.NONE));
-        }));
+        script.on(
+                "chain",
+                play -> IntStream.range(0, 20).forEach(_ -> {
+                    long result = play.call(play.argument(0), value("trip"));
+                    Value then = new Value(new byte[isInTheAnswer ? 10 : 3000], new long[] {play.argument(1)});
+                    play.act(new Act.Send(result, then, Names.NONE));
+                }));
         long bob = script.vat("bob", 2);
         IntStream.range(0, 10).forEach(_ -> client.ask(bob, "chain", ann, promised.promise()));
         script.settle();
@@ -146,17 +156,21 @@ class LongStepsTest {
     @ValueSource(booleans = {false, true})
     void anHeirSetsTheAlarmsThatRangDuringAMergeAPageAtATimeAndInOrder(boolean crashes) {
         long startMillis = script.rig.clock.wallMillis() + 20_000;
-        script.on("set", play -> IntStream.range(0, 1000).map(i -> play.number() + i).forEach(number -> {
-            long id = play.delivery.fresh(Names.Kind.RECORD);
-            play.act(new Act.Await(id, play.self(), value("at " + number), new long[0], 1, startMillis + number));
-        }));
+        script.on(
+                "set",
+                play -> IntStream.range(0, 1000).map(i -> play.number() + i).forEach(number -> {
+                    long id = play.delivery.fresh(Names.Kind.RECORD);
+                    play.act(new Act.Await(
+                            id, play.self(), value("at " + number), new long[0], 1, startMillis + number));
+                }));
         script.on("at", play -> script.seen.add("at " + play.number()));
         for (int done = 0; done < MANY; done += 1000) {
             client.ask(Names.host(1), "set " + done);
         }
         Machine heir = script.rig.machines.getFirst();
         script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil("the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
+        script.rig.clock.runUntil(
+                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
         script.rig.network.freeze(1, 0, 30_000);
         script.rig.clock.runUntil("most had rung", () -> count(heir, Space.EARLY_ALARMS) > MANY / 2);
         heir.crawl();
@@ -165,25 +179,35 @@ class LongStepsTest {
         script.rig.clock.runUntil("all had run", () -> script.seen.size() == MANY);
 
         assertThat(most).isLessThan(MANY / 4);
-        assertThat(script.seen).isEqualTo(IntStream.range(0, MANY).mapToObj(number -> "at " + number).toList());
+        assertThat(script.seen)
+                .isEqualTo(IntStream.range(0, MANY)
+                        .mapToObj(number -> "at " + number)
+                        .toList());
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anHeirLetsGoOfTheEntriesThatItKeptForAMergeAPageAtATime(boolean crashes) {
         long bob = script.vat("bob", 2);
-        script.on("make", play -> play.returns(new Outcome.Data(
-                value("", LongStream.range(0, 1000).map(_ -> play.makeObject()).toArray()))));
+        script.on(
+                "make",
+                play -> play.returns(new Outcome.Data(value(
+                        "",
+                        LongStream.range(0, 1000).map(_ -> play.makeObject()).toArray()))));
         script.on("keep", play -> {
             play.act(new Act.Put(play.self(), new byte[] {(byte) play.number()}, play.delivery.message()));
         });
         script.on("drop", play -> play.act(new Act.Put(play.self(), new byte[] {(byte) play.number()}, null)));
         for (int row = 0; row < MANY / 1000; row++) {
-            client.ask(Names.host(1), "keep " + (100 + row), client.ask(bob, "make").references());
+            client.ask(
+                    Names.host(1),
+                    "keep " + (100 + row),
+                    client.ask(bob, "make").references());
         }
         Machine heir = script.rig.machines.getFirst();
         script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil("the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
+        script.rig.clock.runUntil(
+                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
         script.rig.network.freeze(2, 1, 60_000);
         for (int row = 0; row < MANY / 1000; row++) {
             client.ask(Names.host(1), "drop " + (100 + row));
@@ -199,10 +223,15 @@ class LongStepsTest {
     void aCutReadsFewOfItsVatsWaitsAtOnce() {
         Script small = new Script(Settings.DEFAULT.with(new Caps(10_000, 50_000, 1_000_000, 1_000_000, 100)));
         long ann = small.vat("ann", 1);
-        small.on("watch", play -> IntStream.range(0, MANY).forEach(_ -> play.act(
-                new Act.AwaitCut(play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)))));
-        small.on("flood", play -> IntStream.range(0, 60)
-                .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("m", 1000), Names.NONE))));
+        small.on(
+                "watch",
+                play -> IntStream.range(0, MANY)
+                        .forEach(_ -> play.act(new Act.AwaitCut(
+                                play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)))));
+        small.on(
+                "flood",
+                play -> IntStream.range(0, 60)
+                        .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("m", 1000), Names.NONE))));
         small.client.ask(ann, "watch", small.vat("calm", 0));
         long sink = small.vat("sink", 2);
         Machine machine = small.rig.machines.get(1);

@@ -131,9 +131,10 @@ public final class AbandonCommand implements Callable<Integer> {
             throw new IllegalStateException("the repairs are not finished, so run `vatline abandon` again: "
                     + Labels.printable(String.valueOf(e.getMessage())));
         } catch (OutOfMemoryError _) {
-            throw new IllegalStateException("the repairs are not finished, since the survey needs more than this command's heap of "
-                    + (Runtime.getRuntime().maxMemory() >> 20)
-                    + " MiB. Run it again with a larger -Xmx in VATLINE_JAVA_OPTIONS");
+            throw new IllegalStateException(
+                    "the repairs are not finished, since the survey needs more than this command's heap of "
+                            + (Runtime.getRuntime().maxMemory() >> 20)
+                            + " MiB. Run it again with a larger -Xmx in VATLINE_JAVA_OPTIONS");
         }
     }
 

@@ -14,7 +14,7 @@ public final class MoveWatch {
 
     private MoveWatch() {}
 
-    /** Prints each change until the move is over, or until nothing has changed for {@code patience}. */
+    /** Prints each change until the move is over. Throws {@link IllegalStateException} if it stands still for {@code patience}. */
     public static void show(
             ClusterOptions cluster, String vat, int source, CompletableFuture<?> move, Duration patience)
             throws IOException {
@@ -23,16 +23,24 @@ public final class MoveWatch {
         }
         try (Operator operator = new Operator(cluster)) {
             Probe probe = operator.probe((_, _) -> {});
+            MoveProgress progress = new MoveProgress(probe, vat, source);
             String said = "";
-            long saidNanos = System.nanoTime();
-            do {
-                String progress = MoveProgress.of(probe, vat, source);
-                if (!progress.equals(said) && !move.isDone()) {
-                    System.err.println(progress);
-                    said = progress;
-                    saidNanos = System.nanoTime();
+            long advancedNanos = System.nanoTime();
+            while (System.nanoTime() - advancedNanos < patience.toNanos()) {
+                if (progress.look()) {
+                    advancedNanos = System.nanoTime();
                 }
-            } while (!endsSoon(move) && System.nanoTime() - saidNanos < patience.toNanos());
+                if (!progress.words().equals(said) && !move.isDone()) {
+                    said = progress.words();
+                    System.err.println(said);
+                }
+                if (endsSoon(move)) {
+                    return;
+                }
+            }
+            throw new IllegalStateException(
+                    "Timeout: the move of %s has made no progress for %d s (outcome unknown). It may still end or fail: the same command waits for that"
+                            .formatted(vat, patience.toSeconds()));
         }
     }
 

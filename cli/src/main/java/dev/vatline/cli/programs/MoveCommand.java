@@ -6,7 +6,6 @@ import dev.vatline.cli.admin.MoveWatch;
 import dev.vatline.client.Client;
 import dev.vatline.values.directory.Move;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ final class MoveCommand extends Connected {
         if (before.isPresent()) {
             MoveWatch.show(cluster(), name, before.get().kernel(), client.future(move), timeout());
         }
-        Directory.Entry after = client.await(move, before.isPresent() ? Duration.ofSeconds(1) : timeout());
+        Directory.Entry after = client.await(move, timeout());
         int source = before.orElse(after).kernel();
         String place = "kernel " + after.kernel() + " (" + after.region() + ").";
         print(

@@ -158,10 +158,11 @@ public final class Retiring {
 
     private boolean isOver(MergeOut peeked) {
         return switch (peeked.phase) {
-            case ANNOUNCING -> haveAnswered()
-                    && isEmpty()
-                    && !protocol.abandonments.awaitsRepair()
-                    && protocol.seams.size() <= mostSeams;
+            case ANNOUNCING ->
+                haveAnswered()
+                        && isEmpty()
+                        && !protocol.abandonments.awaitsRepair()
+                        && protocol.seams.size() <= mostSeams;
             case SHIPPING -> links.backlogBytes(peeked.heir) < WINDOW_PAGES * pageBytes;
             case SHIPPED -> haveAnswered() || (protocol.abandonments.awaitsRepair() && hasHeard(peeked.heir));
             case TURNING ->

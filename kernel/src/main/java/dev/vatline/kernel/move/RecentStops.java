@@ -37,7 +37,9 @@ final class RecentStops {
         if (forgottenMillis >= timeMillis) {
             facts.add(new Fact.Stopped(Names.systemVat(store.kernel())));
         }
-        stops.stream().filter(stop -> stop.timeMillis >= timeMillis).forEach(stop -> facts.add(new Fact.Stopped(stop.vat)));
+        stops.stream()
+                .filter(stop -> stop.timeMillis >= timeMillis)
+                .forEach(stop -> facts.add(new Fact.Stopped(stop.vat)));
         return facts;
     }
 }

@@ -118,7 +118,8 @@ public final class RowShipping {
         long leftBytes = rows.mostChainBytes;
         for (long id : chains.minors(vat, 0, (int) (leftBytes / FRAME_PART_BYTES))) {
             Continuation kept = continuations.peek(vat, id);
-            leftBytes -= FRAME_PART_BYTES + (kept == null ? 0 : heapBytes(kept.asCall().steps()));
+            leftBytes -= FRAME_PART_BYTES
+                    + (kept == null ? 0 : heapBytes(kept.asCall().steps()));
             if (leftBytes < FRAME_PART_BYTES) {
                 return false;
             }

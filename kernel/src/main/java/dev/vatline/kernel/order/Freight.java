@@ -67,7 +67,8 @@ public final class Freight {
         }
         freight.addCopies(outcome.references());
         return freight.bytes > mostBytes
-                ? Errors.overLimit("the memory in bytes for the references that are sent or awaited", freight.bytes, mostBytes)
+                ? Errors.overLimit(
+                        "the memory in bytes for the references that are sent or awaited", freight.bytes, mostBytes)
                 : null;
     }
 

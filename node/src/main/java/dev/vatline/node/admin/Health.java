@@ -131,8 +131,9 @@ public final class Health {
         long failures = censuses.stream().mapToLong(Census::failures).sum();
         List<String> work = new ArrayList<>();
         if (parked > 0) {
+            // A move hands over the rows of these two counts at different moments.
             work.add("parked turns: %d, with %d more waiting behind them. See `vatline parked`"
-                    .formatted(parked, stalled - parked));
+                    .formatted(parked, Math.max(0, stalled - parked)));
         }
         if (failures > 0) {
             work.add("failures that nobody observed: %d. See `vatline failures`".formatted(failures));

@@ -54,9 +54,10 @@ class CulpritsTest {
         void failInHeldTurn(Leader next, String text) {
             List<Runnable> effects = new ArrayList<>();
             Programs programs = culprits.around(_ -> new Turn(List.of(), Outcome.Data.NOTHING));
-            InvocationHandler holding = (_, method, arguments) -> method.getName().equals("whenSaved")
-                    ? effects.add((Runnable) arguments[0])
-                    : method.invoke(kernel, arguments);
+            InvocationHandler holding =
+                    (_, method, arguments) -> method.getName().equals("whenSaved")
+                            ? effects.add((Runnable) arguments[0])
+                            : method.invoke(kernel, arguments);
             Delivery held = (Delivery)
                     Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Delivery.class}, holding);
             kernel = new Bench(_ -> programs.run(held));

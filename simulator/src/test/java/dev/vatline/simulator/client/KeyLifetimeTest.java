@@ -73,7 +73,9 @@ class KeyLifetimeTest {
         if (isKilled) {
             victim.crash();
         } else {
-            List<Host> others = world.hosts().stream().filter(host -> !host.equals(victim.host())).toList();
+            List<Host> others = world.hosts().stream()
+                    .filter(host -> !host.equals(victim.host()))
+                    .toList();
             world.network().partition(List.of(victim.host()), others);
         }
         assertThat(world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Revoke("old")))))
