@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
@@ -95,6 +99,36 @@ class ExportTest {
         @Override
         public Purse find(Purse other) {
             return other;
+        }
+    }
+
+    /** Refuses all money. */
+    public interface Till extends Remote {
+        Promise<Void> take(long cents);
+
+        void jam();
+    }
+
+    /** Its step. */
+    public interface TillSteps {
+        void jammed();
+    }
+
+    /** Its step has a bug, so it is parked. */
+    public static final class ShutTill extends Durable<TillSteps> implements Till, TillSteps {
+        @Override
+        public Promise<Void> take(long cents) {
+            throw new Refusal("shut");
+        }
+
+        @Override
+        public void jam() {
+            later().jammed();
+        }
+
+        @Override
+        public void jammed() {
+            throw new IllegalStateException("a bug");
         }
     }
 
@@ -237,6 +271,31 @@ class ExportTest {
 
         assertThat(ask(file, "SELECT group_concat(name) FROM vats")).isEqualTo("purse 3,purse 4");
         assertThat(ask(file, SAVED)).isEqualTo("1999989");
+    }
+
+    @Test
+    void aFailedCallIsListedOnceAnOperatorHasRetriedIt() throws Exception {
+        World world = World.plan().regions("east").start();
+        Client client = world.client("east");
+        Till till = client.await(client.create("till", Till.class, Blueprint.of(ShutTill.class)));
+        client.release(till.take(900));
+        Promise<Void> unseen = till.take(7);
+        world.settle();
+        till.jam();
+        world.run(Duration.ofSeconds(5));
+        Path before = folder.resolve("before.db");
+        export(backUp(world, "before"), before);
+
+        var probe = new Probe(world.operator("east"), world::await, (_, _) -> {});
+        assertThat(new Incidents(probe, Space.FAILURES, null, null).decideAll(AdminRequest.Decide.Action.RETRY, ""))
+                .isOne();
+        Path after = folder.resolve("after.db");
+        export(backUp(world, "after"), after);
+
+        String calls = "SELECT group_concat(vat || method || arguments || stage) FROM calls";
+        assertThat(ask(before, calls)).isNull();
+        assertThat(ask(after, calls)).isEqualTo("tilltake[900]parked");
+        assertThat(unseen.failure()).isPresent();
     }
 
     private Path copyStopped(World world, String name) {

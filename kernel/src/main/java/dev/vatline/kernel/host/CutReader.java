@@ -16,6 +16,7 @@ import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.MoveOut;
+import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
@@ -115,7 +116,11 @@ public final class CutReader {
     private final class SavedRows {
         private final Rows rows;
         private final Set<Long> vats = new HashSet<>();
+        private final Set<Long> sessions = new HashSet<>();
         private final Map<Long, Long> vatOfObject = new HashMap<>();
+
+        /** Where each saved message that is ready to run waits. A kept call is there only once it has been retried. */
+        private final Map<Long, Stage> ready = new HashMap<>();
 
         SavedRows(int kernel, Rows rows) {
             this.rows = rows;
@@ -124,8 +129,13 @@ public final class CutReader {
                 if (!vat.isSession && !vat.isEnding && !Names.isSystemVat(vat.id)) {
                     vats.add(vat.id);
                     listener.vat(vat.id, vat.name, vat.program, kernel);
+                } else if (vat.isSession && !vat.isEnding) {
+                    sessions.add(vat.id);
                 }
             });
+            Space.NOTICES.forEach(rows, (_, in) -> ready.put(in.name(), Stage.INBOX));
+            Space.PACED_CONTINUATIONS.forEach(rows, (_, in) -> ready.put(in.name(), Stage.PACED));
+            Space.STALLED_STEPS.forEach(rows, (_, in) -> ready.put(Parking.StalledStep.read(in).id(), Stage.PARKED));
         }
 
         void read(Rows.Row row) {
@@ -156,6 +166,10 @@ public final class CutReader {
         }
 
         private void step(Key key, Continuation step) {
+            Stage stage = step.isCall ? ready.get(key.minor()) : null;
+            if (stage != null && (vats.contains(key.major()) || sessions.contains(key.major()))) {
+                listener.call(stage, step.asCall());
+            }
             boolean hasFailed = step.isCall || rows.get(Key.toBytes(Space.FAILURES, 0, key.minor())) != null;
             if (vats.contains(key.major()) && !hasFailed && !HandOuts.owns(step)) {
                 listener.step(
