@@ -23,5 +23,13 @@ If the session expires first, the waiting calls fail as `NOT_RUN`. Each request 
 
 **Still open.** An *object* that is passed on meanwhile is not replaced, since the recipient may compare it, so the recipient's calls can overtake the first request's.
 A session with no name makes no stand-ins: it ends at `close()`, and its saved calls must still run.
+A promise that is passed during the wait and again after it reaches a vat as two references that are not equal, as an independent tester (a model) found on real nodes.
 
-**Test.** `OrderBehindRepeatsTest`. Its two tests for what is still open are expected to fail.
+| Considered for those, and not tried | Why not |
+|---|---|
+| Hold the whole call that passes the object or the promise, and pass the original | A message forks its references as it is sent, so the session would have to save it, and every later call on its target. If that call is what decides the first request's promise, both wait for ever. |
+| Go on passing the stand-in after its wait | It would still differ from the promise as passed before the repeat, and from the stand-in of a second repeat. |
+| Pass the promise itself | The recipient's calls could overtake the first request's. |
+| Keep a nameless session after `close()` until its stand-ins have settled | Its promises break only when it ends, and the first request's target may be waiting for one of them. |
+
+**Test.** `OrderBehindRepeatsTest`. Its three tests for what is still open are expected to fail.

@@ -135,7 +135,8 @@ public final class CutReader {
             });
             Space.NOTICES.forEach(rows, (_, in) -> ready.put(in.name(), Stage.INBOX));
             Space.PACED_CONTINUATIONS.forEach(rows, (_, in) -> ready.put(in.name(), Stage.PACED));
-            Space.STALLED_STEPS.forEach(rows, (_, in) -> ready.put(Parking.StalledStep.read(in).id(), Stage.PARKED));
+            Space.STALLED_STEPS.forEach(
+                    rows, (_, in) -> ready.put(Parking.StalledStep.read(in).id(), Stage.PARKED));
         }
 
         void read(Rows.Row row) {

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -53,13 +54,15 @@ public final class IdempotencyKeys {
      * @param knowsGroups false for a fingerprint of format 2, which depends on the order of the items that are groups now
      * @param targets for each call, the unresolved promise that it was sent on, or {@link Names#NONE}. Empty if there were
      *     none, or if an earlier version saved the key.
+     * @param plainSum the fingerprint's sum before any reference was folded into it, unless an earlier version saved the key
      */
     record First(
             long result,
             long incarnation,
             @Nullable Fingerprint fingerprint,
             boolean knowsGroups,
-            List<Long> targets) {}
+            List<Long> targets,
+            OptionalLong plainSum) {}
 
     private final Store store;
     private final KeyExpiry expiry;
@@ -86,7 +89,7 @@ public final class IdempotencyKeys {
         }
         long result = row.references()[0];
         return row.bytes().length == 0
-                ? new First(result, 0, null, false, List.of())
+                ? new First(result, 0, null, false, List.of(), OptionalLong.empty())
                 : Decoder.whole(row.bytes(), in -> readFirst(result, in));
     }
 
@@ -96,7 +99,8 @@ public final class IdempotencyKeys {
         boolean knowsGroups = in.remaining() > 0;
         Fingerprint fingerprint = knowsGroups ? start.readGroups(in) : start;
         List<Long> targets = in.remaining() > 0 ? in.list(Decoder::name) : List.of();
-        return new First(result, incarnation, fingerprint, knowsGroups, targets);
+        OptionalLong plainSum = in.remaining() > 0 ? OptionalLong.of(in.number()) : OptionalLong.empty();
+        return new First(result, incarnation, fingerprint, knowsGroups, targets, plainSum);
     }
 
     private static Fingerprint readDifference(Decoder in) {
@@ -116,9 +120,8 @@ public final class IdempotencyKeys {
                 .mapToLong(Long::longValue)
                 .filter(name -> name != Names.NONE)
                 .toArray();
-        if (promises.length > 0) {
-            out.list(targets, (name, to) -> to.name(name));
-        }
+        out.list(promises.length > 0 ? targets : List.<Long>of(), (name, to) -> to.name(name));
+        out.number(once.fingerprint().sum());
         long[] names =
                 Arrays.stream(with(promises, fingerprint.names())).distinct().toArray();
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
@@ -202,6 +205,10 @@ public final class IdempotencyKeys {
         long[] awaited = difference.names();
         long[] promises = promisesOf(new Fingerprint(0, 0, mentions, groups));
         if (awaited.length > 0) {
+            // No promise can make up for other methods or data, and only a refusal now can fail the client's saved().
+            if (first.plainSum.orElse(later.sum()) != later.sum()) {
+                return REUSED;
+            }
             long resolver = store.fresh(Names.Kind.RESOLVER);
             protocol.sending.makePromise(session.id, once.result(), resolver);
             protocol.unseen.markResult(protocol.clists.use(session.id, once.result()));

@@ -175,6 +175,31 @@ class OnceTest extends ClientTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savedFailsForOtherArgumentsThoughATargetHasNotResolved(boolean isFirstTheSlowOne) {
+        Desk slow = find("bob").pending().as(Desk.class);
+        Desk ann = client.await(find("ann"));
+        var _ = client.once("key", () -> (isFirstTheSlowOne ? slow : ann).note(200));
+        client.awaitSaved();
+
+        var _ = client.once("key", () -> (isFirstTheSlowOne ? ann : slow).note(999));
+
+        assertFails(client::awaitSaved, NOT_RUN, "KeyReused");
+    }
+
+    @Test
+    @ExpectedToFail("until that promise has resolved, nobody can tell this request from a true repeat")
+    void soItDoesForAnotherTargetThatHasNotResolved() {
+        Desk ann = client.await(find("ann"));
+        client.await(client.once("key", () -> ann.note(200)));
+        Desk bob = find("bob");
+
+        var _ = client.once("key", () -> bob.note(200));
+
+        assertFails(client::awaitSaved, NOT_RUN, "KeyReused");
+    }
+
     @Test
     void anOwnObjectIsTheSameAfterTheClusterHasForgottenIt() {
         Desk.Listener listener = Promise::of;

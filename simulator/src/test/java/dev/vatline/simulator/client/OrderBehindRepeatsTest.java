@@ -20,8 +20,10 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,9 +35,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OrderBehindRepeatsTest extends ClientTestBase {
     interface Teller extends Remote {
         Promise<Integer> noteAt(Desk desk, long number);
+
+        /** Whether it has met this reference before. */
+        Promise<Boolean> meet(Desk desk);
     }
 
     static final class Clerk extends Durable<Void> implements Teller {
+        private final Set<Desk> met = new HashSet<>();
+
+        @Override
+        public Promise<Boolean> meet(Desk desk) {
+            return Promise.of(!met.add(desk));
+        }
+
         @Override
         public Promise<Integer> noteAt(Desk desk, long number) {
             return desk.note(number);
@@ -347,6 +359,20 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         world.settle();
 
         assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail("while the first request's target is unresolved, the promise is passed as its stand-in")
+    void aPromiseKeepsItsIdentityAcrossTheWait() {
+        sendOnTheSlowPromiseAndDie();
+        Desk desk = find("ann");
+        Teller teller = client.lookup("teller", Teller.class);
+        var _ = client.once("first", () -> desk.note(1));
+        assertThat(client.await(teller.meet(desk))).isFalse();
+        resolveLate();
+        client.await(desk.notes());
+
+        assertThat(client.await(teller.meet(desk))).isTrue();
     }
 
     private List<Long> passedAfterTheRepeat(Way way) {
