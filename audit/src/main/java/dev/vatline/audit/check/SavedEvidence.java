@@ -3,7 +3,7 @@ package dev.vatline.audit.check;
 import dev.vatline.audit.vats.Receipt;
 import java.util.List;
 
-/** A client was told that its numbered notes were saved, and then died. */
+/** A client was told that its numbered notes were saved, and then died or closed. */
 public record SavedEvidence(int notes, List<Receipt> receipts) implements Evidence {
     @Override
     public void judge(Verdict verdict) {

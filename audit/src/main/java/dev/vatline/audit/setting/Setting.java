@@ -53,7 +53,7 @@ interface Setting {
         trials.addAll(Collections.nCopies(3, VatTrials::flood));
         trials.addAll(List.of(VatTrials::failures, VatTrials::money, VatTrials::timers));
         trials.addAll(List.of(ClientTrials::keys, ClientTrials::saved, ClientTrials::cut, ClientTrials::inbox));
-        trials.addAll(List.of(ClientTrials::together, RunawayTrial::run));
+        trials.addAll(List.of(ClientTrials::together, ClientTrials::callbacks, RunawayTrial::run));
         trials.add(new LargeValueTrial(400 * 1024));
         trials.addAll(Collections.nCopies(3, RingTrial::run));
         trials.addAll(Collections.nCopies(2, UpgradeTrial::run));

@@ -13,6 +13,7 @@ import dev.vatline.audit.check.SessionEvidence;
 import dev.vatline.audit.cluster.Cluster;
 import dev.vatline.audit.cluster.Disk;
 import dev.vatline.audit.cluster.Launcher;
+import dev.vatline.audit.cluster.Newcomer;
 import dev.vatline.audit.cluster.Program;
 import dev.vatline.audit.cluster.Waiting;
 import dev.vatline.audit.cluster.Web;
@@ -115,6 +116,7 @@ public final class BackupDrill {
     /** Returns the restored cluster, still running. */
     public Cluster finishInRestoredCluster() {
         Cluster restored = stage.cluster.restore(folder);
+        replaceAFounder(restored);
         List<String> tokens = restored.launcher.json("token", "list", "--json").findValuesAsString("name");
         stage.expect(Claim.RESTORED_SESSIONS, "the tokens", List.of("admin"), tokens);
         String token = Stage.createCallersToken(restored);
@@ -151,6 +153,18 @@ public final class BackupDrill {
         String damage = Disk.damage(folder, random);
         int exitCode = stage.cluster.launcher.ask("restore", folder, "--check").exitCode();
         stage.expect(Claim.BACKUP_FAILURE, "the exit code of a check, with a bit flipped in " + damage, 1, exitCode);
+    }
+
+    /** The new node has no part of the backup, and must get its replicas from the others. */
+    private static void replaceAFounder(Cluster restored) {
+        Newcomer newcomer = restored.prepare("eu-4", "eu");
+        newcomer.start();
+        restored.launcher.run("nodes", "add", "eu-4", "eu", newcomer.node.address());
+        restored.awaitWhole();
+        restored.join(newcomer.node);
+        restored.launcher.run("nodes", "drain", "eu-1");
+        restored.leave("eu-1");
+        restored.awaitWhole();
     }
 
     private void finish(Client client, Claim claim) {

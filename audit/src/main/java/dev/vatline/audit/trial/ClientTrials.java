@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -81,6 +82,35 @@ public final class ClientTrials {
         sender.abort();
         Client.connect(stage.options(random).named(name)).close();
         target.open();
+        stage.awaitNotes(target, CALLS);
+        return () -> new SavedEvidence(CALLS, stage.await(target.read()));
+    }
+
+    /** Each callback sends two notes, and the client has so little room that every send waits for the last one's save. */
+    public static Supplier<Evidence> callbacks(Stage stage, Random random) {
+        String name = stage.newName();
+        Target target = stage.createTarget(name, random);
+        try (Client sender = Client.connect(stage.options(random).withUnsavedBytes(1))) {
+            Target same = sender.lookup(name, Target.class);
+            var triggers = IntStream.range(0, CALLS / 2)
+                    .mapToObj(_ -> sender.<Integer>newPromise())
+                    .toList();
+            var done = new CompletableFuture<Void>();
+            var left = new AtomicInteger(triggers.size());
+            for (var trigger : triggers) {
+                var _ = sender.future(trigger.promise()).thenAccept(first -> {
+                    same.tell(Note.numbered(first, 0));
+                    same.tell(Note.numbered(first + 1, 0));
+                    if (left.decrementAndGet() == 0) {
+                        done.complete(null);
+                    }
+                });
+            }
+            IntStream.range(0, triggers.size())
+                    .forEach(index -> triggers.get(index).resolver().resolve(2 * index));
+            Waiting.join(done);
+            Waiting.join(sender.saved());
+        }
         stage.awaitNotes(target, CALLS);
         return () -> new SavedEvidence(CALLS, stage.await(target.read()));
     }
