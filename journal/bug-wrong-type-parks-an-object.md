@@ -4,14 +4,14 @@
 
 **Cause.** The error was taken for a bug in the program. But a call cannot check a promise that it is given, and no upgrade could read that value.
 
-**Fix.** Such a promise has failed, for `get()`, `failure()` and `succeeded()` alike. Its certainty is `UNKNOWN`, because the call that it stands for did return.
-Data in place of a reference fails only `get()`, since any promise can be viewed as a reference.
+**Fix.** `get()` throws a `Failure`, which fails only that step. Its certainty is `UNKNOWN`, because the call that it stands for did return.
+At first `succeeded()` and `failure()` said so too, which [was undone](bug-succeeded-read-the-value.md).
 A value of the right kind that this version cannot read, such as a new constant, still parks the step while another version of the program may exist, and always on the class path.
 
 A promise's value does not say who resolved it. So a caller's number that is too large looks just like the answer of a version that has widened that type, and the class path keeps no list of versions to rule that out.
 Failing the step would lose the rest of work that has taken effect, and parking loses nothing, so that stays open.
 
-**Cost.** `succeeded()` and `failure()` read the value, and hand it to the next `get()`. A result with a newer constant from *another* program now fails the step, where it waited for an upgrade.
+**Cost.** Reading a result with a newer constant from *another* program now fails the step, where it waited for an upgrade.
 
 **Test.** `WrongPromiseTest`.
 

@@ -42,21 +42,26 @@ public final class Failure extends RuntimeException {
             return failure;
         }
         String message = Objects.requireNonNullElse(error.getMessage(), "");
-        return new Failure(Certainty.THREW, error.getClass().getSimpleName(), message, origin);
+        return new Failure(Certainty.THREW, typeOf(error.getClass()), message, origin);
+    }
+
+    private static String typeOf(Class<?> exception) {
+        SavedAs renamed = exception.getAnnotation(SavedAs.class);
+        return renamed == null ? exception.getSimpleName() : renamed.value();
     }
 
     public Certainty certainty() {
         return certainty;
     }
 
-    /** The simple name of the exception's class, or one of the system's types such as {@code UnknownMethod}. */
+    /** The simple name of the exception's class or its {@link SavedAs}, or one of the system's types such as {@code UnknownMethod}. */
     public String type() {
         return type;
     }
 
-    /** Whether the first cause was an exception with this class's simple name. Subclasses do not count. */
+    /** Whether the first cause was an exception with this class's simple name, or its {@link SavedAs}. Subclasses do not count. */
     public boolean is(Class<? extends Throwable> cause) {
-        return type.equals(cause.getSimpleName());
+        return type.equals(cause.getSimpleName()) || type.equals(typeOf(cause));
     }
 
     /** Whether the first cause was a connection that passed its hard cap. */

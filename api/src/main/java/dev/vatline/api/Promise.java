@@ -49,6 +49,6 @@ public interface Promise<T extends @Nullable Object> extends Remote {
     /** Empty unless it has settled with a failure. */
     Optional<Failure> failure();
 
-    /** This promise as a reference that can be called now. */
+    /** This promise as a reference that can be called now. Outside a vat, one that {@link #failed} made throws its failure. */
     <R extends Remote> R as(Class<R> type);
 }

@@ -3,7 +3,6 @@ package dev.vatline.values;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -20,18 +19,32 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
     private final NameHandle handle;
     private final Shape value;
 
-    /** The value that a check has read. It goes to the next {@link #get}, so that a turn pays for one copy. */
-    private @Nullable Promise<T> unclaimed;
+    /** Says more than {@link #value}, if a client made this promise. */
+    private final @Nullable LearnedType learned;
 
     NamedPromise(NameHandle handle, Shape value) {
         this.handle = handle;
         this.value = value;
+        learned = null;
     }
 
-    static @Nullable NameHandle send(NameHandle target, String method, List<?> arguments, boolean hasResult) {
+    NamedPromise(NameHandle handle, LearnedType learned) {
+        this.handle = handle;
+        this.learned = learned;
+        value = Scalar.ANY;
+    }
+
+    /** Takes no parameters if they are not known. */
+    static @Nullable NameHandle send(
+            NameHandle target, String method, List<?> arguments, List<Shape> parameters, boolean hasResult) {
         Scope scope = target.scope();
         try {
             Value message = Values.message(method, arguments, scope);
+            if (scope.learnsTypes() && mentionsResolver(message)) {
+                for (int i = 0; i < parameters.size(); i++) {
+                    LearnedType.teach(arguments.get(i), parameters.get(i));
+                }
+            }
             if (hasResult) {
                 return scope.call(target, message);
             }
@@ -43,8 +56,22 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         }
     }
 
+    private static boolean mentionsResolver(Value message) {
+        for (long name : message.references()) {
+            if (Names.kind(name) == Names.Kind.RESOLVER) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     NameHandle handle() {
         return handle;
+    }
+
+    /** Says that another promise has been forwarded to this one. */
+    void passTypeTo(LearnedType other) {
+        other.declaredAs(shape());
     }
 
     @Override
@@ -55,19 +82,19 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
     @Override
     @SuppressWarnings({"unchecked", "NullAway"}) // The value is null only when T allows it.
     public T get() {
-        Promise<T> checked = unclaimed;
-        if (checked != null) {
-            unclaimed = null;
-            return checked.get();
-        }
         try {
+            Outcome outcome = outcome();
+            Object given = learned == null ? null : learned.givenAs(outcome, handle.scope());
+            if (given != null) {
+                return (T) given;
+            }
             return (T)
-                    switch (outcome()) {
+                    switch (outcome) {
                         case null -> throw new IllegalStateException(this + " has not settled: wait for it first");
                         case Outcome.Failure failure -> throw Outcomes.toFailure(failure);
                         case Outcome.Data(Value data) -> decode(data);
                         case Outcome.Reference(long name) ->
-                            reference(handle.scope().handle(name));
+                            reference(handle.scope().handle(name), shape());
                     };
         } finally {
             Reference.reachabilityFence(handle);
@@ -76,25 +103,9 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
 
     @Override
     public Optional<Failure> failure() {
-        Outcome outcome = outcome();
-        if (outcome instanceof Outcome.Failure failure) {
-            return Optional.of(Outcomes.toFailure(failure));
-        }
-        // Any promise can be viewed as a reference, which says nothing of its value.
-        boolean isTyped = value != Scalar.VOID && !(value instanceof Shape.RemoteOf);
-        boolean needsCheck = outcome != null && isTyped && handle.scope().checksResults();
-        return needsCheck && unclaimed == null ? check() : Optional.empty();
-    }
-
-    private Optional<Failure> check() {
-        try {
-            unclaimed = new Ready.Fulfilled<>(get());
-        } catch (Failure unfit) {
-            return Optional.of(unfit);
-        } catch (ValueException _) {
-            // Another version can read it, so it has not failed. To get it parks the turn.
-        }
-        return Optional.empty();
+        return outcome() instanceof Outcome.Failure failure
+                ? Optional.of(Outcomes.toFailure(failure))
+                : Optional.empty();
     }
 
     @Override
@@ -113,7 +124,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             };
         }
         RemoteMethod remote = ((Shape.RemoteOf) value).methods().method(method);
-        NameHandle result = send(handle, remote.name(), list, remote.hasResult());
+        NameHandle result = send(handle, remote.name(), list, remote.parameters(), remote.hasResult());
         return result == null ? null : remote.result(result);
     }
 
@@ -139,7 +150,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         try {
             return handle.scope()
                     .<@Nullable Object>decoding(
-                            data, () -> Values.decode(data, value, handle.scope(), handle.scope()::foundInResult));
+                            data, () -> Values.decode(data, shape(), handle.scope(), handle.scope()::foundInResult));
         } catch (RuntimeException error) {
             throw handle.scope().unreadable(error);
         }
@@ -149,16 +160,22 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         return Names.isPromise(handle.name()) ? handle.scope().outcome(handle) : new Outcome.Reference(handle.name());
     }
 
-    private @Nullable Object reference(NameHandle object) {
-        if (value instanceof Shape.RemoteOf remote) {
+    private Shape shape() {
+        return learned == null ? value : learned.shape();
+    }
+
+    private @Nullable Object reference(NameHandle object, Shape shape) {
+        if (shape instanceof Shape.RemoteOf remote) {
             return remote.proxy(object);
-        } else if (value == Scalar.ANY) {
-            return new NamedPromise<>(object, value);
-        } else if (value == Scalar.VOID) {
+        } else if (shape instanceof Shape.OptionalOf(Shape content)) {
+            return Optional.ofNullable(reference(object, content));
+        } else if (shape == Scalar.ANY) {
+            return new NamedPromise<>(object, shape);
+        } else if (shape == Scalar.VOID) {
             return null;
         }
         throw handle.scope()
                 .unreadable(new ValueException(
-                        ValueException.Kind.MISMATCH, "expected " + value.describe() + ", but got a reference"));
+                        ValueException.Kind.MISMATCH, "expected " + shape.describe() + ", but got a reference"));
     }
 }

@@ -2,6 +2,7 @@ package dev.vatline.values;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Resolver;
+import dev.vatline.wire.Outcome;
 import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,22 @@ import org.jspecify.annotations.Nullable;
 final class NamedResolver<T extends @Nullable Object> implements Resolver<T> {
     private final NameHandle handle;
 
+    /** Shared with its promise, if a client made the two. */
+    private final @Nullable LearnedType type;
+
     NamedResolver(NameHandle handle) {
+        this(handle, null);
+    }
+
+    NamedResolver(NameHandle handle, @Nullable LearnedType type) {
         this.handle = handle;
+        this.type = type;
+    }
+
+    void declaredAs(Shape value) {
+        if (type != null) {
+            type.declaredAs(value);
+        }
     }
 
     NameHandle handle() {
@@ -34,7 +49,11 @@ final class NamedResolver<T extends @Nullable Object> implements Resolver<T> {
 
     private void decide(@Nullable Object result) {
         try {
-            handle.scope().resolve(handle, Outcomes.of(result, handle.scope()));
+            Outcome outcome = Outcomes.of(result, handle.scope());
+            if (type != null) {
+                type.decidedWith(result, outcome);
+            }
+            handle.scope().resolve(handle, outcome);
         } finally {
             Reference.reachabilityFence(result);
         }

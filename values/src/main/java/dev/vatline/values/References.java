@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -34,6 +35,12 @@ public final class References {
         return new NamedResolver<>(handle);
     }
 
+    /** A promise whose type is learnt from the use of its resolver. */
+    public static <T extends @Nullable Object> Deferred<T> deferred(NameHandle promise, NameHandle resolver) {
+        var type = new LearnedType();
+        return new Deferred<T>(new NamedPromise<T>(promise, type), new NamedResolver<T>(resolver, type));
+    }
+
     /** Null for anything that has no name yet: a local object, a promise that was made settled, or a value. */
     public static @Nullable NameHandle handleOf(@Nullable Object object) {
         return switch (object) {
@@ -64,7 +71,7 @@ public final class References {
         if (handle == null) {
             throw new IllegalArgumentException("the target is not a reference");
         }
-        NameHandle result = NamedPromise.send(handle, method, arguments, true);
+        NameHandle result = NamedPromise.send(handle, method, arguments, List.of(), true);
         return new NamedPromise<>(Objects.requireNonNull(result), Scalar.ANY);
     }
 }

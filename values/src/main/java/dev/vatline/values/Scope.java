@@ -49,11 +49,6 @@ public interface Scope {
         return error;
     }
 
-    /** Whether a promise has failed if {@link #unreadable} gives a failure for its value. That costs a read. */
-    default boolean checksResults() {
-        return false;
-    }
-
     /** Whether a version of the program that came after the running one may have saved what is read in an order of its own. */
     default boolean mayBeRolledBack() {
         return false;
@@ -62,6 +57,11 @@ public interface Scope {
     /** Whether the running version was checked against what earlier ones saved. */
     default boolean areUpgradesChecked() {
         return true;
+    }
+
+    /** Whether the holder reads the promises that it has made itself. A vat reads them through a field or a parameter. */
+    default boolean learnsTypes() {
+        return false;
     }
 
     /** Comes before a result is written. */

@@ -131,7 +131,7 @@ public sealed interface Shape
             if (in.isNull()) {
                 return new Ready.Fulfilled<>(value.ofNull());
             }
-            if (in.isReference() && !(value instanceof ResolverOf && !Names.isPromise(in.name()))) {
+            if (in.isReference() && Names.kind(in.name()) != Names.Kind.RESOLVER) {
                 return new NamedPromise<>(in.handle(), value);
             }
             return new Ready.Fulfilled<>(in.content(value));

@@ -48,6 +48,20 @@ public final class SharedValues {
         return groups.get(offset);
     }
 
+    /** Whether a collection can also be held as a wider type with the same items. */
+    private static boolean fits(Read first, Shape shape) {
+        return switch (shape) {
+            case ItemsShape(Class<?> type, Shape item) ->
+                first.shape instanceof ItemsShape own && own.item().equals(item) && type.isInstance(first.value);
+            case MapShape(Class<?> type, Shape key, Shape value) ->
+                first.shape instanceof MapShape own
+                        && own.key().equals(key)
+                        && own.value().equals(value)
+                        && type.isInstance(first.value);
+            default -> false;
+        };
+    }
+
     /** What belongs in a place, given its own copy. A wrapper, such as an Optional, has the offset of its content. */
     Object share(int offset, Object copy, Shape shape) {
         Group group = groups.get(offset);
@@ -57,6 +71,7 @@ public final class SharedValues {
         Read first = group.first == null ? new Read(copy, shape) : group.first;
         group.first = first;
         if (first.shape.equals(shape)
+                || fits(first, shape)
                 || (first.value.getClass() == copy.getClass() && RoundTrip.isSame(first.value, copy))) {
             return first.value;
         }

@@ -26,6 +26,10 @@ public abstract class CurrentTurn {
         return turn;
     }
 
+    static boolean isRunning() {
+        return CURRENT.get() != null;
+    }
+
     /** Starts a turn on this thread, or with null ends it. Returns the one that it replaces. */
     public static @Nullable CurrentTurn set(@Nullable CurrentTurn turn) {
         CurrentTurn before = CURRENT.get();

@@ -1,5 +1,6 @@
 package dev.vatline.api.spi;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -47,7 +48,13 @@ public sealed interface Ready<T extends @Nullable Object> extends Promise<T> {
 
         @Override
         public <R extends Remote> R as(Class<R> type) {
-            throw Failure.of(error, "Promise.failed");
+            if (!CurrentTurn.isRunning()) {
+                throw Failure.of(error, "Promise.failed");
+            }
+            // To throw would undo the turn, which is what returning a failure is there to avoid.
+            Deferred<R> broken = CurrentTurn.get().newPromise();
+            broken.resolver().reject(error);
+            return broken.promise().as(type);
         }
     }
 }

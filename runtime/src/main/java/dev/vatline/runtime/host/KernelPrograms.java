@@ -209,6 +209,7 @@ public final class KernelPrograms implements Programs {
         return new TurnRunner(
                 new TurnScope(delivery)
                         .doubting(installation.doubtful())
+                        .inVersion(installation.current())
                         .sorting(keepsSorted.getOrDefault(delivery.program(), false)),
                 jar.codeOf(delivery.program()));
     }

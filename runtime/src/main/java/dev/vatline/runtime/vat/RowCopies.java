@@ -84,11 +84,15 @@ final class RowCopies {
                         throw unsaved(row, "get");
                     }
                 }
-                for (Container container : row.put()) {
-                    if (container.hasChanged() && !Contents.isEmpty(container.object())) {
-                        saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
-                        if (!saved.contains(container.object())) {
-                            throw unsaved(row, "put");
+                // Once the row is removed, a change to an outdated copy would have been lost with a map too.
+                List<Container> outdated = row.put().isEmpty() ? List.of() : row.outdated();
+                for (List<Container> containers : List.of(row.put(), outdated)) {
+                    for (Container container : containers) {
+                        if (container.hasChanged() && !Contents.isEmpty(container.object())) {
+                            saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
+                            if (!saved.contains(container.object())) {
+                                throw unsaved(row, outdated.contains(container) ? "get" : "put");
+                            }
                         }
                     }
                 }

@@ -111,7 +111,12 @@ public final class TurnRunner {
         code.startBudget();
         progress = Progress.STARTED;
         scope.running(call.method().label());
-        Object result = call.method().invoke(object.isBorn() ? object.instance() : null, call.arguments());
+        boolean isBorn = object.isBorn();
+        Object result = call.method().invoke(isBorn ? object.instance() : null, call.arguments());
+        if (!isBorn && (result == null || !object.is(result))) {
+            throw ValueException.unsupported("the constructor of a vat's first object made another "
+                    + object.type().type().getSimpleName() + " before it called super(): make that one afterwards");
+        }
         Outcome outcome;
         if (delivery.isContinuation()) {
             outcome = resolver == Names.NONE ? left(result) : Outcome.Data.NOTHING;

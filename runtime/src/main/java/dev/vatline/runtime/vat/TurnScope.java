@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ public final class TurnScope implements Scope {
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
     private boolean isSortedInEveryVersion;
+    private OptionalInt version = OptionalInt.empty();
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -73,6 +75,17 @@ public final class TurnScope implements Scope {
     public TurnScope doubting(Optional<Set<String>> components) {
         doubtful = components;
         return this;
+    }
+
+    /** Gives the digest of the deployed jar that runs. */
+    public TurnScope inVersion(String digest) {
+        version = OptionalInt.of(digest.hashCode());
+        return this;
+    }
+
+    /** The version that runs, unless it is on the class path or another may answer its calls. */
+    OptionalInt soleVersion() {
+        return doubtful.isPresent() ? OptionalInt.empty() : version;
     }
 
     /** Says whether what this version sorts is known to be sorted in every other, so that a saved order means nothing. */
@@ -182,11 +195,14 @@ public final class TurnScope implements Scope {
      */
     @Override
     public RuntimeException unreadable(RuntimeException error) {
-        if (!checksResults() || unfit != null || !(error instanceof ValueException bad)) {
+        if (Names.isHost(delivery.object()) || unfit != null || !(error instanceof ValueException bad)) {
             return error;
         }
-        boolean mayHaveOtherVersion = doubtful.isPresent() || delivery.program().isEmpty();
-        if (mayHaveOtherVersion && bad.kind() == ValueException.Kind.WRONG_TYPE) {
+        boolean mayBeOfOtherVersion = delivery.program().isEmpty() && doubtful.isEmpty()
+                ? bad.kind() == ValueException.Kind.WRONG_TYPE
+                : doubtful.isPresent()
+                        || (delivery.isContinuation() && !version.equals(Step.versionOf(delivery.message())));
+        if (mayBeOfOtherVersion) {
             return error;
         }
         return new Failure(
@@ -204,11 +220,6 @@ public final class TurnScope implements Scope {
     @Override
     public boolean areUpgradesChecked() {
         return code == null || code.areUpgradesChecked();
-    }
-
-    @Override
-    public boolean checksResults() {
-        return !Names.isHost(delivery.object());
     }
 
     @Override

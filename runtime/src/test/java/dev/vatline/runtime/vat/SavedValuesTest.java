@@ -192,8 +192,9 @@ class SavedValuesTest {
                     return Promise.of(alias + " " + view);
                 }
                 case "sharedAsTwoTypes" -> {
-                    queue = new ArrayDeque<>();
-                    view = queue;
+                    var both = new LinkedList<String>();
+                    queue = both;
+                    alias = both;
                 }
                 case "wrapper" -> view = Collections.unmodifiableList(history);
                 case "part" ->

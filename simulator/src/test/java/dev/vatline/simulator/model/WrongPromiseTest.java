@@ -23,12 +23,16 @@ class WrongPromiseTest {
         Promise<Long> addLater(Promise<Long> amount);
 
         Promise<String> describeLater(Promise<List<Long>> amounts);
+
+        Promise<Boolean> askLater(Promise<Long> amount);
     }
 
     interface TillSteps {
         Promise<Long> add(Promise<Long> amount);
 
         Promise<String> describe(Promise<List<Long>> amounts);
+
+        Promise<Boolean> ask(Promise<Long> amount);
     }
 
     static final class SavedTill extends Durable<TillSteps> implements Till, TillSteps {
@@ -43,6 +47,16 @@ class WrongPromiseTest {
         public Promise<Long> add(Promise<Long> amount) {
             total += amount.get();
             return Promise.of(total);
+        }
+
+        @Override
+        public Promise<Boolean> askLater(Promise<Long> amount) {
+            return after(amount).ask(amount);
+        }
+
+        @Override
+        public Promise<Boolean> ask(Promise<Long> amount) {
+            return Promise.of(amount.succeeded());
         }
 
         @Override
@@ -77,10 +91,20 @@ class WrongPromiseTest {
     }
 
     @Test
-    void aStepThatAsksSeesItAsAFailure() {
-        assertThat(client.await(till.describeLater(promiseOf(List.of(1, "two"))), Duration.ofSeconds(5)))
-                .isEqualTo("WrongType");
+    void soDoesItIfTheStepFirstAsksWhetherItSucceeded() {
+        Promise<String> result = till.describeLater(promiseOf(List.of(1, "two")));
+
+        Failure failure = catchThrowableOfType(Failure.class, () -> client.await(result, Duration.ofSeconds(5)));
+        assertThat(failure.type()).isEqualTo("WrongType");
+        assertThat(failure.certainty()).isEqualTo(Failure.Certainty.UNKNOWN);
         assertThat(client.await(till.describeLater(promiseOf(List.of(1, 2))))).isEqualTo("[1, 2]");
+        assertThat(world.census().parkedTurns()).isZero();
+    }
+
+    @Test
+    void aCallThatReturnedHasSucceededWhateverItsValue() {
+        assertThat(client.await(till.askLater(promiseOf("a newer version's receipt"))))
+                .isTrue();
     }
 
     @Test

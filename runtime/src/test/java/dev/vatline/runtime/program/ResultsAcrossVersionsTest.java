@@ -1,0 +1,101 @@
+package dev.vatline.runtime.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Outcomes;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A step that cannot read a result is parked if another version may have meant it, and otherwise fails. */
+class ResultsAcrossVersionsTest {
+    private static final String SOURCE = """
+            record Money(BigDecimal amount) { Money { %s } }
+            interface I extends Remote { void await(Promise<Long> paid); void price(Promise<Money> price); }
+            interface S { void settle(Promise<Long> paid); void note(Promise<Money> price); }
+            class A extends Durable<S> implements I, S {
+              long total; Money last;
+              public void await(Promise<Long> paid) { after(paid).settle(paid); }
+              public void price(Promise<Money> price) { after(price).note(price); }
+              public void settle(Promise<Long> paid) { total += paid.get(); }
+              public void note(Promise<Money> price) { last = price.get(); }
+            }""";
+
+    record Money(BigDecimal amount) {}
+
+    private LoadedProgram program = LoadedProgram.load(Jars.compile(SOURCE.formatted("")));
+    private String digest = "first";
+    private Optional<Set<String>> doubtful = Optional.empty();
+    private final Bench bench = new Bench("app", this::run);
+    private final long object = bench.create("app.A");
+
+    @Test
+    void oneThatTheRunningVersionSavedFails() {
+        Turn turn = resume(save("await"), "text");
+
+        assertThat(turn.isParked()).isFalse();
+        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
+    }
+
+    @Test
+    void oneThatWaitedThroughAnUpgradeIsParked() {
+        Act.Await step = save("await");
+        digest = "second";
+
+        assertThat(resume(step, "text").isParked()).isTrue();
+        assertThat(resume(step, 5).outcome()).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void soIsOneThatWasSavedDuringIt() {
+        doubtful = Optional.of(Set.of());
+        Act.Await step = save("await");
+        doubtful = Optional.empty();
+
+        assertThat(resume(step, "text").isParked()).isTrue();
+    }
+
+    @Test
+    void soIsOneThatMeetsAWidenedValueAfterARollback() {
+        Act.Await step = save("await");
+        doubtful = Optional.of(Set.of());
+
+        assertThat(resume(step, new BigDecimal("99.50")).isParked()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a result may come from a caller that the constructor is there to correct, so it is not compared")
+    void soIsOneWhoseResultANewConstructorWouldRound() {
+        Act.Await step = save("price");
+        digest = "second";
+        program = LoadedProgram.load(Jars.compile(SOURCE.formatted("amount = amount.setScale(2, RoundingMode.DOWN);")));
+
+        assertThat(resume(step, new Money(new BigDecimal("1.005"))).isParked()).isTrue();
+    }
+
+    private Act.Await save(String method) {
+        Turn turn = bench.call(object, method, bench.reference(bench.fresh(Names.Kind.PROMISE)));
+        return Bench.acts(turn, Act.Await.class).getFirst();
+    }
+
+    private Turn resume(Act.Await step, Object result) {
+        bench.settle(step.promises()[0], Outcomes.of(result, bench.scope()));
+        return bench.resume(step);
+    }
+
+    private Turn run(Delivery delivery) {
+        return new TurnRunner(new TurnScope(delivery).doubting(doubtful).inVersion(digest), program.codeOf("app"))
+                .run(_ -> null);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.vatline.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SharedAsWiderTypeTest {
+    record Report(Collection<Integer> waiting) {}
+
+    interface Line extends Remote {
+        Promise<String> join(int number);
+    }
+
+    static final class SavedLine extends Durable<Void> implements Line {
+        private final Deque<Integer> queue = new ArrayDeque<>();
+        private Report report = new Report(List.of());
+
+        @Override
+        public Promise<String> join(int number) {
+            if (queue.isEmpty()) {
+                report = new Report(queue);
+            }
+            queue.add(number);
+            return Promise.of(report.waiting().toString());
+        }
+    }
+
+    @Test
+    void aQueueCanAlsoBeHeldAsACollection() {
+        Client client = World.plan().regions("east").start().client("east");
+        Line line = client.create("line", Line.class, Blueprint.of(SavedLine.class));
+
+        assertThat(client.await(line.join(1))).isEqualTo("[1]");
+        assertThat(client.await(line.join(2))).isEqualTo("[1, 2]");
+    }
+}
