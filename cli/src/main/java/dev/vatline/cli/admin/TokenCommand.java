@@ -94,25 +94,41 @@ public final class TokenCommand {
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
     }
 
-    @Command(name = "list", description = "List the tokens and their rights.")
+    @Command(name = "list", description = "List the tokens and their rights. Exits with 1 if the list may be old.")
     void list(
             @Option(names = "--json", description = "Print one JSON object.") boolean json,
             @Mixin ClusterOptions cluster)
             throws IOException {
-        List<Row> rows;
         try (Operator operator = new Operator(cluster)) {
-            rows = operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens().stream()
-                    .map(token -> new Row(
-                            token.name(),
-                            token.grant().holder(),
-                            token.grant().administer(),
-                            token.grant().names()))
-                    .toList();
+            print(
+                    operator.client()
+                            .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
+                            .join(),
+                    () -> operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class)
+                            .tokens(),
+                    json,
+                    System.out::print);
         }
+    }
+
+    /** If the map did not answer, this prints one node's copy, and then throws. */
+    static void print(AdminReply map, Supplier<List<Token>> copy, boolean json, Consumer<String> out) {
+        List<Token> tokens =
+                map instanceof AdminReply.Chartered current ? current.charter().tokens() : copy.get();
+        List<Row> rows = tokens.stream()
+                .map(token -> new Row(
+                        token.name(),
+                        token.grant().holder(),
+                        token.grant().administer(),
+                        token.grant().names()))
+                .toList();
         Columns columns = new Columns("NAME", "HOLDER", "ADMINISTER", "NAMES");
         rows.forEach(
                 row -> columns.add(row.name, row.holder, row.administer ? "yes" : "no", String.join(",", row.names)));
-        System.out.print(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
+        out.accept(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
+        if (!(map instanceof AdminReply.Chartered)) {
+            throw new IllegalStateException("this is one node's copy, which may be old: the map did not answer");
+        }
     }
 
     @Command(

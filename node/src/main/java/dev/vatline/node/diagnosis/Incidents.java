@@ -94,7 +94,12 @@ public record Incidents(
         long[] moved = Arrays.stream(ids)
                 .filter(id -> now.containsKey(id) && !Objects.equals(now.get(id), seen.get(id)))
                 .toArray();
-        return moved.length == 0 ? count : count + follow(action, moved, now, reason);
+        // A request whose answer is lost is sent again, and then finds its work done.
+        long gone = Arrays.stream(ids)
+                .filter(id -> seen.containsKey(id) && !now.containsKey(id))
+                .count();
+        long done = probe.silentKernels().isEmpty() ? Math.max(count, gone) : count;
+        return moved.length == 0 ? done : done + follow(action, moved, now, reason);
     }
 
     private long decide(Decide.Action action, long[] ids, LongToIntFunction kernelOf, String reason) {
