@@ -21,6 +21,14 @@ test("values cross exactly, in both directions", async (t) => {
   assert.deepEqual({ ...invoice }, { amount: 12.1, due: "2030-01-02T03:04:05.006Z" });
 });
 
+test("a missing part of a result does not say that its call never ran", async (t) => {
+  const play = fresh(session(t));
+  const error = await failure(play.echo(5).cents);
+  assert.deepEqual([error.type, error.certainty], ["TypeError", "UNKNOWN"]);
+  const skipped = await failure(play.echo(play.echo(5).cents));
+  assert.deepEqual([skipped.type, skipped.certainty], ["TypeError", "NOT_RUN"]);
+});
+
 test("negative zero can be sent as text", async (t) => {
   const play = fresh(session(t));
   assert.equal(await play.inverse("-0"), -Infinity);

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { batch, connect, failure, openSocket, until } from "./cluster.js";
+import { RpcTarget } from "capnweb";
+import { batch, connect, failure, openSocket, session, until } from "./cluster.js";
 
 const failures = (/** @type {string[]} */ ...words) =>
   execFileSync(String(process.env.VATLINE_LAUNCHER), ["failures", ...words], { encoding: "utf8" });
@@ -28,4 +29,30 @@ test("a failure that JavaScript never looked at goes to the operator's list", as
   });
   failures("--dismiss", listed.map((each) => each.id).join(","));
   assert.deepEqual(mine().sort(), ["ignored at the end", "ignored early", "ignored in a batch", "ignored in a chain"]);
+});
+
+test("so does one that it waited for, but gave up before it came", async (t) => {
+  const play = await session(t).lookup("play-0").fresh();
+  /** @type {((error: Error) => void) | undefined} */
+  let reject;
+  class Slow extends RpcTarget {
+    add() {
+      return new Promise((_, fail) => {
+        reject = fail;
+      });
+    }
+  }
+  const result = play.tell(new Slow(), 1);
+  await Promise.race([result, until(() => reject !== undefined)]);
+  result[Symbol.dispose]();
+  await play.add(2);
+  reject?.(new RangeError("too late"));
+
+  /** @type {{id: string, type: string} | undefined} */
+  let listed;
+  await until(() => {
+    listed = JSON.parse(failures("--json", "--type", "RangeError")).failures[0];
+    return listed !== undefined;
+  });
+  failures("--dismiss", String(listed?.id));
 });

@@ -16,6 +16,8 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
 import dev.vatline.platform.tls.Authority;
+import dev.vatline.values.References;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -149,6 +152,33 @@ class ClientIT {
             Thread.sleep(100);
         }
         assertThat(client.await(kept.increment(PAYLOAD))).isEqualTo(1);
+    }
+
+    @Test
+    void soAreResultsThatNobodyWaitsForAnyMore() throws InterruptedException {
+        var never = client.<Counter>newPromise();
+        Counter pending = never.promise().as(Counter.class);
+        List<WeakReference<Object>> handles = List.of(
+                handleAfter(
+                        pending.count(),
+                        result -> assertThatThrownBy(() -> client.await(result, Duration.ofMillis(1)))
+                                .hasMessageContaining("Timeout")),
+                handleAfter(pending.count(), result -> client.future(result).cancel(false)));
+        Promise<Long> twice = pending.count();
+        CompletableFuture<Long> wanted = client.future(twice);
+        client.future(twice).cancel(false);
+
+        while (!handles.stream().allMatch(handle -> handle.refersTo(null))) {
+            System.gc();
+            Thread.sleep(100);
+        }
+        never.resolver().resolve(counter);
+        assertThat(wanted.join()).isZero();
+    }
+
+    private static WeakReference<Object> handleAfter(Promise<Long> result, Consumer<Promise<Long>> wait) {
+        wait.accept(result);
+        return new WeakReference<>(References.handleOf(result));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class Binder {
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
+
+    /** A request whose values are larger is refused here. Sent, it would end the session. */
+    long mostValueBytes = Long.MAX_VALUE;
 
     private int unansweredProbes;
     private boolean hasAskedForNames;
@@ -56,6 +60,11 @@ final class Binder {
     boolean bind(Draft draft) {
         if (unansweredProbes > 0) {
             return false;
+        }
+        if (draft.valueBytes() > mostValueBytes) {
+            refuse(draft, ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes));
+            intake.finished(draft.sizeBytes());
+            return true;
         }
         boolean usable = survey(draft);
         boolean bound = !usable || bindUsable(draft);
@@ -163,7 +172,7 @@ final class Binder {
                 new UnsavedRequests.Fate() {
                     @Override
                     public void refused(Outcome.Failure failure) {
-                        refuse(draft, failure);
+                        refuse(draft, firstCause(draft, failure));
                     }
 
                     @Override
@@ -306,6 +315,22 @@ final class Binder {
         }
     }
 
+    /** A request that was already on its way behind a refused one mentions a result that the kernel never made. */
+    private static Outcome.Failure firstCause(Draft draft, Outcome.Failure failure) {
+        if (!failure.type().equals("IllegalAct")) {
+            return failure;
+        }
+        return draft.steps.stream()
+                .flatMap(step -> Stream.concat(
+                        step instanceof Draft.Call call ? Stream.of(call.target()) : Stream.empty(),
+                        step.mentions().stream()))
+                .flatMap(held -> Stream.ofNullable(held.refusal))
+                .findFirst()
+                .map(cause -> new Outcome.Failure(
+                        failure.certainty(), cause.type(), cause.message(), cause.origin(), cause.details()))
+                .orElse(failure);
+    }
+
     private void refuse(Draft draft, Outcome.Failure failure) {
         refusals.add(draft, failure);
 
@@ -313,6 +338,7 @@ final class Binder {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
                 holdings.noteRefused(call.result(), failure);
+                call.result().refusal = failure;
                 ignored.watch(call.result().claim);
                 call.result().settle(failure);
             } else if (step instanceof Draft.AwaitRoom room) {

@@ -29,6 +29,11 @@ final class ClientFailures {
                                 .formatted(confirmedRequest, savedRequest));
     }
 
+    static Outcome.Failure tooLarge(long bytes, long mostBytes) {
+        return notRun(
+                "TooLarge", "a request's size in bytes is " + bytes + ", and this node reads at most " + mostBytes);
+    }
+
     static Outcome.Failure notRun(String type, String message) {
         return new Outcome.Failure(Certainty.NOT_RUN, type, message, ORIGIN);
     }

@@ -155,6 +155,11 @@ final class ClientScope implements Scope {
     }
 
     @Override
+    public boolean learnsTypes() {
+        return true;
+    }
+
+    @Override
     public String origin() {
         return ClientFailures.ORIGIN;
     }

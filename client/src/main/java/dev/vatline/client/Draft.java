@@ -92,15 +92,18 @@ final class Draft implements Work {
     }
 
     long sizeBytes() {
+        return (long) STEP_BYTES * steps.size() + valueBytes();
+    }
+
+    long valueBytes() {
         long bytes = 0;
         for (Step step : steps) {
-            bytes += STEP_BYTES
-                    + switch (step) {
-                        case Call call -> call.message.sizeBytes();
-                        case Resolve resolve -> resolve.outcome.sizeBytes();
-                        case Answer answer -> answer.outcome.sizeBytes();
-                        case MakePromise _, AwaitRoom _, Offer _ -> 0;
-                    };
+            bytes += switch (step) {
+                case Call call -> call.message.sizeBytes();
+                case Resolve resolve -> resolve.outcome.sizeBytes();
+                case Answer answer -> answer.outcome.sizeBytes();
+                case MakePromise _, AwaitRoom _, Offer _ -> 0;
+            };
         }
         return bytes;
     }

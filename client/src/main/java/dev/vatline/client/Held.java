@@ -76,6 +76,9 @@ final class Held implements NameHandle {
     /** Whether it is a promise of room to send. */
     boolean isRoom;
 
+    /** Why the request that would have made it was refused, if it was. */
+    Outcome.@Nullable Failure refusal;
+
     /** The handles for the references of its outcome, in their order. Set before the outcome. */
     List<Held> inside = List.of();
 
@@ -97,6 +100,7 @@ final class Held implements NameHandle {
     private int queuedCalls;
     private volatile @Nullable Outcome outcome;
     private @Nullable CompletableFuture<Void> settled;
+    private int waiters;
 
     Held(Scope scope, long name, @Nullable ExportedObject export, @Nullable ReferenceQueue<Held> unreachable) {
         this.scope = scope;
@@ -162,7 +166,16 @@ final class Held implements NameHandle {
             settled = new CompletableFuture<>();
             claim.pin = this;
         }
+        waiters++;
         return settled;
+    }
+
+    /** Undoes one {@link #whenSettled}. When nobody waits any more, the collector may take it again. */
+    synchronized void stopWaiting() {
+        if (settled != null && --waiters == 0) {
+            settled = null;
+            claim.pin = collectable ? null : this;
+        }
     }
 
     /** Does nothing to an object, a resolver or a promise that has settled. */

@@ -47,7 +47,7 @@ final class Incarnation implements Line.Owner {
     private final Previews previews = new Previews();
 
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
-    private final Binder binder;
+    final Binder binder;
     private final Inbox inbox;
     private final Ticker ticker;
     private String name = "";

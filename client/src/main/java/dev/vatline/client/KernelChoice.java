@@ -5,6 +5,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.wire.session.ToClient;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,15 @@ final class KernelChoice {
     /** Whether this node may be leading the session's kernel. */
     boolean isHolder(int node) {
         return isPlaced() && map().kernel(kernel()).holders().contains(node);
+    }
+
+    /** Whether most of the kernel's holders are known to be at other addresses than these. */
+    boolean hasMajorityOutside(Set<Address> addresses) {
+        List<Integer> holders = isPlaced() ? map().kernel(kernel()).holders() : List.of();
+        long outside = holders.stream()
+                .filter(holder -> !addresses.contains(map().node(holder).address()))
+                .count();
+        return 2 * outside > holders.size();
     }
 
     boolean isFirstChoice(int node) {

@@ -51,6 +51,9 @@ final class Line implements Connection.Listener {
     /** The first addresses whose certificates were refused. Once that is all of them, waiting will not help. */
     private final Set<Address> untrusted = new HashSet<>();
 
+    /** The addresses at which a node of another cluster or release has answered, since the kernel last did. */
+    private final Set<Address> strangers = new HashSet<>();
+
     private @Nullable Connection connection;
     private ToClientReader reader = new ToClientReader();
     private Loop.@Nullable Timer retry;
@@ -190,6 +193,7 @@ final class Line implements Connection.Listener {
             case FromNode.Packet(byte[] bytes) -> {
                 failures = 0;
                 isServed = true;
+                strangers.clear();
                 owner.received(reader.read(bytes));
             }
             case FromNode.Welcome welcome
@@ -211,7 +215,7 @@ final class Line implements Connection.Listener {
                 lost("it does not lead kernel " + route.kernel());
             }
             case FromNode.Refused(FromNode.Cause cause, String reason) -> {
-                if (cause.isFinal()) {
+                if (isFinal(cause)) {
                     owner.rejected(address + " refused the connection: " + reason);
                 } else {
                     lost(reason);
@@ -222,7 +226,17 @@ final class Line implements Connection.Listener {
         }
     }
 
+    /** One node may have been set up wrongly, while the others serve. */
+    private boolean isFinal(FromNode.Cause cause) {
+        if (cause != FromNode.Cause.OTHER_CLUSTER && cause != FromNode.Cause.VERSION) {
+            return cause.isFinal();
+        }
+        strangers.add(address);
+        return !route.hasMajorityOutside(strangers);
+    }
+
     private void welcomed(int node) {
+        strangers.remove(address);
         pulse.welcomed();
         if (route.kernel() == KernelChoice.NO_KERNEL) {
             String mistake = route.choose(node);

@@ -70,7 +70,7 @@ final class Offers {
             scope.pace();
         }
         scope.submit(new Draft(scope.caller()).add(new Draft.MakePromise(promise, resolver)));
-        return new Deferred<>(References.promise(promise, Object.class), References.resolver(resolver));
+        return References.deferred(promise, resolver);
     }
 
     <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {

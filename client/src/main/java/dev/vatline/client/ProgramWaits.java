@@ -6,8 +6,10 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.wire.Outcome;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class ProgramWaits {
         });
         waitFor(promise, either);
         if (!promise.isSettled()) {
+            stopWaiting(promise);
             throw Outcomes.toFailure(
                     ClientFailures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
         }
@@ -48,7 +51,25 @@ final class ProgramWaits {
 
     <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {
         // The look counts from when it settles, since the client may close before the callback runs.
-        return forProgram(whenSettled(promise).thenRun(promise::isSettled), promise::get);
+        var isGivenUp = new AtomicBoolean();
+        CompletableFuture<Void> settled = whenSettled(promise);
+        CompletableFuture<T> future = forProgram(
+                settled.thenRun(() -> {
+                    var _ = isGivenUp.get() || promise.isSettled();
+                }),
+                () -> {
+                    if (isGivenUp.get()) {
+                        throw new CancellationException();
+                    }
+                    return promise.get();
+                });
+        var _ = future.whenComplete((_, _) -> {
+            if (!settled.isDone()) {
+                isGivenUp.set(true);
+                stopWaiting(promise);
+            }
+        });
+        return future;
     }
 
     CompletableFuture<Void> whenSaved() {
@@ -104,6 +125,12 @@ final class ProgramWaits {
             environment.threads().stall(done);
         } else {
             environment.threads().block(done);
+        }
+    }
+
+    private static void stopWaiting(Promise<?> promise) {
+        if (References.handleOf(promise) instanceof Held held) {
+            held.stopWaiting();
         }
     }
 

@@ -39,11 +39,17 @@ public final class Relay {
     private final Lifecycle lifecycle;
     private final HostDirectory directory;
 
-    /** It can be used at once, while it connects. It ends if it has no session within its patience. */
-    public Relay(ClientOptions options, Loop loop, Dialer dialer, RandomGenerator random) {
+    /**
+     * It can be used at once, while it connects. It ends if it has no session within its patience.
+     *
+     * @param mostPacketBytes what a node will read. A request that comes near it is refused, and the session goes on.
+     */
+    public Relay(ClientOptions options, Loop loop, Dialer dialer, RandomGenerator random, int mostPacketBytes) {
         var environment = new Environment(loop, dialer, random, new LoopThreads(loop, _ -> {}));
         this.loop = loop;
         session = new Incarnation(options, environment);
+        // The rest is for the acts around the values, and for earlier requests in the same packet.
+        session.binder.mostValueBytes = mostPacketBytes / 4L * 3;
         lifecycle = new Lifecycle(options, environment, session);
         directory = new HostDirectory(session.scope, 0, "");
         lifecycle.start();

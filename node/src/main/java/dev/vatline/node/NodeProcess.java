@@ -98,7 +98,15 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         try {
-            web = config.web() == null ? null : new WebPort(node, exporter, config, config.web(), loops.getFirst());
+            web = config.web() == null
+                    ? null
+                    : new WebPort(
+                            node,
+                            exporter,
+                            config,
+                            config.web(),
+                            loops.getFirst(),
+                            tuning.kernel().caps().packetBytes());
         } catch (RuntimeException e) {
             stopNode();
             throw e;

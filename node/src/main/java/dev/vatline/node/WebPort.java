@@ -42,6 +42,7 @@ public final class WebPort implements AutoCloseable {
      *
      * @param exporter null unless a collector is configured
      * @param dialer reaches any node as a client does, and this one with no socket
+     * @param mostPacketBytes the largest packet that a client may send
      * @param tls gives null for plain HTTP
      */
     public record Site(
@@ -50,6 +51,7 @@ public final class WebPort implements AutoCloseable {
             NodeConfig config,
             NodeConfig.Web web,
             Dialer dialer,
+            int mostPacketBytes,
             Supplier<@Nullable SslContext> tls,
             Map<String, Instant> certificateExpiries) {}
 
@@ -57,13 +59,20 @@ public final class WebPort implements AutoCloseable {
     private final Network.Port port;
     private volatile @Nullable Server server;
 
-    WebPort(Node node, @Nullable Exporter exporter, NodeConfig config, NodeConfig.Web web, NettyLoop loop) {
+    WebPort(
+            Node node,
+            @Nullable Exporter exporter,
+            NodeConfig config,
+            NodeConfig.Web web,
+            NettyLoop loop,
+            int mostPacketBytes) {
         site = new Site(
                 node,
                 exporter,
                 config,
                 web,
                 new WebDialer(node, config, loop),
+                mostPacketBytes,
                 tls(config, web.identity()),
                 expiries(config, web.identity()));
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);

@@ -34,6 +34,17 @@ class GatewayMemoryIT {
     }
 
     @Test
+    void soIsOneThatIsLargerThanItsNodeWouldRead() throws Exception {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(128))) {
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                Player.createRing(client, 1);
+            }
+            Scripts.run(cluster, "gateway/unreadable.test.js");
+        }
+    }
+
+    @Test
     void sessionsStayWithinTheirBudgets() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {

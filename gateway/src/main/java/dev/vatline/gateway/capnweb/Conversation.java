@@ -159,7 +159,7 @@ final class Conversation {
             case String kind
             when kind.equals("push") && message.size() > 1 -> calls.push(message.get(1), slots.nextResult());
             case String kind when kind.equals("pull") -> pull(MessageReader.id(message, 1));
-            case String kind when kind.equals("release") -> slots.release(MessageReader.id(message, 1));
+            case String kind when kind.equals("release") -> slots.dispose(MessageReader.id(message, 1));
             case String kind
             when (kind.equals("resolve") || kind.equals("reject")) && message.size() > 2 ->
                 guests.decided(MessageReader.id(message, 1), kind.equals("reject"), message.get(2));
@@ -204,7 +204,12 @@ final class Conversation {
             Evaluation.whenKnown(
                     relay,
                     outlet,
-                    new Slot.Path(slot, List.of()),
+                    () -> {
+                        if (!slots.isPulled(slot)) {
+                            throw Problems.gone();
+                        }
+                        return new Slot.Path(slot, List.of());
+                    },
                     value -> show(slot, () -> resolve(id, value)),
                     failure -> show(slot, () -> Writing.reject(slots, id, failure)));
         }

@@ -1,6 +1,7 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
+import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.platform.Loop;
@@ -89,6 +90,24 @@ final class ConversationSlots {
         if (slot != null) {
             remove(id, slot);
         }
+    }
+
+    /** As {@link #release}. JavaScript will not hear of a result that it asked for and is still to come, so the operator must. */
+    void dispose(long id) {
+        Slot slot = find(id);
+        release(id);
+        if (slot != null
+                && isPulled(slot)
+                && slot.uses == 1
+                && slot.state instanceof Slot.Holding(NameHandle handle)
+                && Names.isPromise(handle.name())
+                && relay.peek(handle) == null) {
+            shown(slot);
+        }
+    }
+
+    boolean isPulled(Slot slot) {
+        return pulled.contains(slot);
     }
 
     /** Gives a slot the result of a call that has been sent. */

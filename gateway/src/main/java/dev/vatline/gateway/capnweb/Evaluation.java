@@ -66,7 +66,7 @@ final class Evaluation {
     static void whenKnown(
             Relay relay,
             Outlet outlet,
-            @Nullable Object expression,
+            Supplier<@Nullable Object> expression,
             Consumer<@Nullable Object> then,
             Consumer<Failure> otherwise) {
         outlet.inTurn(() -> Unfolding.run(() -> attempt(relay, outlet, expression, then, otherwise)));
@@ -75,13 +75,13 @@ final class Evaluation {
     private static void attempt(
             Relay relay,
             Outlet outlet,
-            @Nullable Object expression,
+            Supplier<@Nullable Object> expression,
             Consumer<@Nullable Object> then,
             Consumer<Failure> otherwise) {
         var evaluation = new Evaluation(relay, false);
         Object value;
         try {
-            value = evaluation.whole(expression);
+            value = evaluation.whole(expression.get());
         } catch (RuntimeException failure) {
             otherwise.accept(Problems.notShown(failure));
             return;
@@ -293,7 +293,7 @@ final class Evaluation {
         }
     }
 
-    private static @Nullable Object part(@Nullable Object value, Object step) {
+    private @Nullable Object part(@Nullable Object value, Object step) {
         String name = step.toString();
         if (UNKNOWN.equals(value)) {
             return UNKNOWN;
@@ -303,9 +303,16 @@ final class Evaluation {
             boolean isThere = name.matches("0|[1-9][0-9]{0,8}") && Integer.parseInt(name) < items.size();
             return isThere ? items.get(Integer.parseInt(name)) : null;
         } else if (References.handleOf(value) != null) {
-            throw Problems.unsupported("reading the property " + Values.quote(name) + " of an object: call a method");
+            throw unreadable(Problems.unsupported(
+                    "reading the property " + Values.quote(name) + " of an object: call a method"));
         }
-        throw Problems.notRun("TypeError", "a value that has no parts has no property " + Values.quote(name));
+        throw unreadable(
+                Problems.notRun("TypeError", "a value that has no parts has no property " + Values.quote(name)));
+    }
+
+    /** A call that needs the part does not run. If it is only to be shown, the call that it came from has run. */
+    private Failure unreadable(Failure notRun) {
+        return passesPromises ? notRun : Problems.unknown(notRun.type(), notRun.message());
     }
 
     private static Object reference(NameHandle handle) {

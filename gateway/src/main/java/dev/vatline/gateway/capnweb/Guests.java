@@ -174,10 +174,11 @@ final class Guests {
         private void read(Call call) {
             Unfolding.makeRoomFor(call.message.sizeBytes());
             try {
+                Object decoded = Values.decode(call.message, Scalar.ANY, relay.scope());
                 Evaluation.whenKnown(
                         relay,
                         outlet,
-                        Values.decode(call.message, Scalar.ANY, relay.scope()),
+                        () -> decoded,
                         message -> deliver(call, message),
                         failure -> refuse(call, inAnArgument(failure)));
             } catch (ValueException malformed) {

@@ -113,7 +113,7 @@ public final class WebSessions {
                         led.isEmpty()
                                 ? null
                                 : led.get(random.nextInt(led.size())).kernel());
-        return () -> new Relay(options, request.loop(), site.dialer(), random);
+        return () -> new Relay(options, request.loop(), site.dialer(), random, site.mostPacketBytes());
     }
 
     /** The caller must {@linkplain Shared#leave(Request, HttpReply) leave} it. */

@@ -1,0 +1,109 @@
+package dev.vatline.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import dev.vatline.client.Client;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client reads a promise that it made itself as the type that it was made with. */
+class OwnPromiseTypesTest extends ClientTestBase {
+    record Receipt(int cents) {}
+
+    record Order(List<Resolver<Receipt>> receipts, Optional<Resolver<Teller>> teller) {}
+
+    interface Teller extends Remote {
+        Promise<Void> days(Resolver<List<Integer>> days);
+
+        Promise<Void> fill(Order order);
+    }
+
+    static final class SavedTeller extends Durable<Void> implements Teller {
+        SavedTeller(Optional<Resolver<Integer>> opened) {
+            opened.ifPresent(resolver -> resolver.resolve(1));
+        }
+
+        @Override
+        public Promise<Void> days(Resolver<List<Integer>> days) {
+            days.resolve(List.of(1, 15));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> fill(Order order) {
+            order.receipts().forEach(resolver -> resolver.resolve(new Receipt(500)));
+            order.teller().ifPresent(resolver -> resolver.resolve(this));
+            return Promise.done();
+        }
+    }
+
+    private final Client client = world.client("east");
+    private final Teller teller =
+            client.await(client.create("teller", Teller.class, Blueprint.of(SavedTeller.class, Optional.empty())));
+
+    @Test
+    void whenAVatResolvesIt() {
+        Deferred<List<Integer>> days = client.newPromise();
+        Deferred<Receipt> receipt = client.newPromise();
+        Deferred<Teller> same = client.newPromise();
+
+        var _ = teller.days(days.resolver());
+        var _ = teller.fill(new Order(List.of(receipt.resolver()), Optional.of(same.resolver())));
+
+        assertThat(client.await(days.promise())).isEqualTo(List.of(1, 15));
+        assertThat(client.await(receipt.promise())).isEqualTo(new Receipt(500));
+        Teller found = client.await(same.promise());
+        assertThat(found).isEqualTo(teller);
+    }
+
+    @Test
+    void whenTheClientDoes() {
+        Desk desk = desk(client, "desk", WEST);
+        Deferred<Integer> count = client.newPromise();
+        Deferred<Teller> same = client.newPromise();
+        Deferred<Desk.Listener> own = client.newPromise();
+        Desk.Listener listener = Promise::of;
+
+        count.resolver().forward(desk.note(7));
+        same.resolver().resolve(teller);
+        own.resolver().resolve(listener);
+        Promise<List<Receipt>> staged = client.promise(CompletableFuture.completedFuture(List.of(new Receipt(5))));
+
+        assertThat(client.await(count.promise())).isOne();
+        Teller found = client.await(same.promise());
+        assertThat(found).isEqualTo(teller);
+        Desk.Listener heard = client.await(own.promise());
+        assertThat(heard).isEqualTo(listener);
+        assertThat(client.await(staged)).isEqualTo(List.of(new Receipt(5)));
+    }
+
+    @Test
+    void onlyTheFirstDecisionCounts() {
+        Deferred<Integer> number = client.newPromise();
+
+        number.resolver().resolve(1);
+        number.resolver().resolve(2);
+
+        assertThat(client.await(number.promise())).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("a blueprint's arguments have no declared types in the client")
+    void andWhenAConstructorDoes() {
+        Deferred<Integer> opened = client.newPromise();
+
+        var _ = client.create("other", Teller.class, Blueprint.of(SavedTeller.class, opened.resolver()));
+
+        Object value = client.await(opened.promise());
+        assertThat(value).isEqualTo(1);
+    }
+}
