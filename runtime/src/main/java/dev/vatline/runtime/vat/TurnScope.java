@@ -198,7 +198,8 @@ public final class TurnScope implements Scope {
         if (Names.isHost(delivery.object()) || unfit != null || !(error instanceof ValueException bad)) {
             return error;
         }
-        boolean mayBeOfOtherVersion = delivery.program().isEmpty() && doubtful.isEmpty()
+        boolean isOnClassPath = delivery.program().isEmpty() && doubtful.isEmpty();
+        boolean mayBeOfOtherVersion = isOnClassPath
                 ? bad.kind() == ValueException.Kind.WRONG_TYPE
                 : doubtful.isPresent()
                         || (delivery.isContinuation() && !version.equals(Step.versionOf(delivery.message())));

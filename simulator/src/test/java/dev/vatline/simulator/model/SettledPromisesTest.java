@@ -36,7 +36,7 @@ class SettledPromisesTest {
 
         @Override
         public Promise<Void> keepSettled() {
-            var deferred = this.<Long>newPromise();
+            var deferred = Durable.<Long>newPromise();
             found = find();
             resolver = Promise.of(Optional.of(deferred.resolver()));
             pending = deferred.promise();
