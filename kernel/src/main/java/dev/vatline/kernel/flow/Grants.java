@@ -49,6 +49,9 @@ public final class Grants {
 
     private static final long FURTHER_MAIL_PER_WORK = 3;
 
+    /** So many that the least grants, if they bring a vat small calls, are enough to keep its inbox counted past the budget. */
+    private static final long COUNTED_PER_RECENT_MAIL = 48;
+
     /** A link misses a turn for every so many frames by which its queue at the gate exceeds the shortest, up to a limit. */
     private static final int PARKED_PER_MISSED_TURN = 128;
 
@@ -106,6 +109,14 @@ public final class Grants {
         mostGrantBytes = 2 * chunkBytes;
         budgetBytes = Math.clamp(memoryBytes, 2 * leastGrantBytes, MOST_BUDGET_CHUNKS * chunkBytes);
         this.waitingWork = waitingWork;
+    }
+
+    /**
+     * How much of an inbox counts, if {@code recentMail} has come lately. Holding the links back cannot shorten an inbox that
+     * gets no mail, and only starves the other vats.
+     */
+    public static long countedMail(long mail, long recentMail) {
+        return Math.min(mail, FULLY_COUNTED_MAIL + COUNTED_PER_RECENT_MAIL * recentMail);
     }
 
     /** How much waiting work one vat's mail counts as. */

@@ -3,7 +3,6 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
@@ -15,9 +14,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** The vats of this kernel, and what waits for each of them. */
@@ -31,23 +28,21 @@ public final class Vats implements Mailboxes {
     /** What waits for paced objects, by object. */
     final Queues<Call> pacedCalls;
 
+    private final Store store;
     private final Agenda agenda;
     private final Table<Vat> vats;
     private final Table<Mail> allMail;
     private final Table<Call> allPacedCalls;
 
     private final int cachedRows;
-
-    /** The mail that each vat's last slice left it to do or that has come since, and its sum. This is not stored. */
-    private final Map<Long, Long> backlogs = new HashMap<>();
-
-    private long runnableMail;
+    private final RunnableMail runnableMail = new RunnableMail();
 
     /** The longest queue of a paced object that has moved in the present slice. */
     private long movingCalls;
 
     public Vats(Store store, Settings settings, Agenda agenda) {
         cachedRows = settings.rowsInMemory();
+        this.store = store;
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read);
         allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
@@ -82,7 +77,7 @@ public final class Vats implements Mailboxes {
 
     /** Mail may have been counted for it since its last slice, while it was stopped for a move. */
     public void remove(long id) {
-        runnableMail -= Objects.requireNonNullElse(backlogs.remove(id), 0L);
+        runnableMail.remove(id);
         vats.remove(id, 0);
     }
 
@@ -122,7 +117,7 @@ public final class Vats implements Mailboxes {
 
     @Override
     public long runnableMail() {
-        return runnableMail;
+        return runnableMail.work();
     }
 
     private static void countAnswer(Vat vat, Mail mail, int change) {
@@ -139,18 +134,17 @@ public final class Vats implements Mailboxes {
 
     /** Says that no vat here will take another turn. */
     public void forgetBacklogs() {
-        backlogs.clear();
-        runnableMail = 0;
+        runnableMail.clear();
     }
 
     /** Follows each slice of a vat. */
     public void noteBacklog(Vat vat, boolean hasMore) {
-        long backlog = hasMore ? Grants.workOf(vat.inbox.length() + movingCalls) : 0;
-        movingCalls = 0;
-        if (hasMore || !backlogs.isEmpty()) {
-            Long before = hasMore ? backlogs.put(vat.id, backlog) : backlogs.remove(vat.id);
-            runnableMail += backlog - (before == null ? 0 : before);
+        if (hasMore) {
+            runnableMail.noteSlice(vat, movingCalls, store.timeMillis());
+        } else {
+            runnableMail.remove(vat.id);
         }
+        movingCalls = 0;
     }
 
     public void wake(Vat vat) {
@@ -181,8 +175,7 @@ public final class Vats implements Mailboxes {
         inboxes.push(id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
         if (vat.isScheduled && allMail.size() > Window.LEAST_BUSY_MAIL) {
-            backlogs.merge(id, 1L, Long::sum);
-            runnableMail++;
+            runnableMail.notePosted(id);
         }
         wake(vat);
         return vat.inbox.tail() - 1;
