@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A method that is marked {@link Migration}, and the shape of what it converts. */
 public final class Migrator {
+    private final Method method;
     private final String label;
     private final Shape earlier;
     private final MethodHandle invoker;
 
     private Migrator(Method method, Map<Type, Shape> bindings) {
+        this.method = method;
         label = method.getDeclaringClass().getSimpleName() + "." + method.getName();
         try {
             if (method.getParameterCount() != 1) {
@@ -59,6 +61,10 @@ public final class Migrator {
     public static ValueException laterForm(Class<?> type, int form) {
         return ValueException.wrongType(
                 type.getSimpleName() + " was written in form " + form + ", which only a later version can read");
+    }
+
+    public Method method() {
+        return method;
     }
 
     public Shape earlier() {

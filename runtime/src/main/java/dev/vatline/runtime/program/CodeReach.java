@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.values.Migrator;
 import dev.vatline.values.SavedNames;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -29,6 +30,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -180,8 +182,36 @@ final class CodeReach {
         }
         Predicate<Method> isFollowed =
                 next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
+        return changedBy(reach(crossed.stream().filter(isFollowed).toList(), lineage, isFollowed), lineage);
+    }
+
+    /** The fields of a durable class that a migration may set or fill. */
+    Set<String> setBy(Migrator migration, Class<?> type) {
+        List<String> lineage = lineage(SourceLines.nameOf(type));
+        return changedBy(
+                reach(
+                        List.of(methodOf(migration)),
+                        lineage,
+                        next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner))),
+                lineage);
+    }
+
+    boolean doesNothing(Migrator migration) {
+        return instructions(methodOf(migration)).size() <= 1;
+    }
+
+    private static Method methodOf(Migrator migration) {
+        var method = migration.method();
+        return new Method(
+                SourceLines.nameOf(method.getDeclaringClass()),
+                method.getName(),
+                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString());
+    }
+
+    private Set<String> changedBy(List<Method> methods, List<String> lineage) {
         Set<String> fields = new HashSet<>();
-        for (Method method : reach(crossed.stream().filter(isFollowed).toList(), lineage, isFollowed)) {
+        for (Method method : methods) {
             for (Instruction instruction : instructions(method)) {
                 if (instruction instanceof FieldInstruction access
                         && lineage.contains(access.owner().asInternalName())

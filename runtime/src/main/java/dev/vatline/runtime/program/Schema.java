@@ -66,7 +66,9 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         /** A field that an object's migration takes over. */
         TAKEN,
         /** A field whose first value depends on whether an assignment is its initializer, which its class does not show. */
-        UNCLEAR
+        UNCLEAR,
+        /** A field in an earlier form that only a constructor sets, and that the migration from that form leaves unset. */
+        UNSET
     }
 
     /**
@@ -208,9 +210,14 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
     /** The path of the form that follows one of a class's. */
     String formAfter(String form) {
         Part part = Objects.requireNonNull(parts.get(form));
-        return part.role() == Role.FORM
-                ? formPath(part.parent(), Integer.parseInt(form.substring(form.lastIndexOf('#') + 1)) + 1)
-                : formPath(form, 2);
+        return formPath(part.role() == Role.FORM ? part.parent() : form, numberOf(form) + 1);
+    }
+
+    /** The number of the form of a class that has this path. */
+    int numberOf(String form) {
+        return Objects.requireNonNull(parts.get(form)).role() == Role.FORM
+                ? Integer.parseInt(form.substring(form.lastIndexOf('#') + 1))
+                : 1;
     }
 
     static String formPath(String path, int form) {

@@ -17,6 +17,7 @@ import dev.vatline.values.SealedShape;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -105,6 +106,7 @@ final class SchemaBuilder {
             fields.putAll(taken);
             inEarlierForm(() -> addAll(parent, Role.FIELD, fields));
             taken.keySet().forEach(field -> mark(Schema.fieldPath(parent, field), Mark.TAKEN, true));
+            markUnset(type, form, needsConstructor);
         }
         type.slots().forEach((field, slot) -> {
             String path = Schema.fieldPath(parent, field);
@@ -124,6 +126,24 @@ final class SchemaBuilder {
                     Mark.UNCLEAR,
                     Initializers.isStatement(slot.field()) && !Initializers.isOverwritten(slot.field(), form));
             add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, first);
+        });
+    }
+
+    /** A newest migration that does nothing is there only to let fields start as zero, null or empty. */
+    private void markUnset(ObjectType type, int form, Predicate<Field> needsConstructor) {
+        Set<String> set = code.setBy(type.migrations().get(form - 1), type.type());
+        boolean isMeant = code.doesNothing(type.migrations().getLast());
+        type.slots().forEach((name, slot) -> {
+            Field field = slot.field();
+            boolean couldBeSet = !Modifier.isFinal(field.getModifiers())
+                    || (!field.getType().isPrimitive() && slot.shape().ofAbsent() != null);
+            mark(
+                    Schema.fieldPath(Schema.formPath(type.savedName(), form), name),
+                    Mark.UNSET,
+                    needsConstructor.test(field)
+                            && !Initializers.hasInitializer(field)
+                            && !set.contains(field.getName())
+                            && !(isMeant && couldBeSet));
         });
     }
 

@@ -80,6 +80,7 @@ public record Upgrade(Schema saved, Schema next) {
         });
         next.parts().forEach((path, after) -> {
             add(path, Absences.unclear(path, after, saved), problems);
+            add(path, allowRemovals ? null : Absences.unset(path, after, saved, next), problems);
             if (isAdded(path, after)) {
                 add(path, addition(path, after, allowRemovals), problems);
             } else if (after.is(Mark.TAKEN)) {
@@ -254,7 +255,7 @@ public record Upgrade(Schema saved, Schema next) {
                         : null;
             case FIELD ->
                 after.is(Mark.NEEDS_VALUE)
-                        ? path + constructed + ": give it an initializer, or add a @Migration"
+                        ? path + constructed + ": give it an initializer, or add a @Migration that assigns it"
                         : null;
             case TABLE ->
                 after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent())

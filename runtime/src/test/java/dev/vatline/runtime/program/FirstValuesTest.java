@@ -107,6 +107,62 @@ class FirstValuesTest {
         assertThat(app.run("")).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            final long n; A(long given) { n = given; }                             | early++;
+            final String n; A(String given) { n = given; }                         | ''
+            long n; A(long given) { n = given; }                                   | early = (int) n;
+            final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | early++;
+            """)
+    void aMigrationThatLeavesItUnsetIsRefusedUnlessThatIsMeant(String members, String body) {
+        String next = members + MIGRATION.replace("old) {}", "old) { " + body + " }");
+        assertThat(upgrade(next))
+                .startsWith("app.A.n is set only by the constructor")
+                .contains("from form 1");
+
+        assertThat(app.upgrade(Jars.compile(source("int early; " + next, "", "0")), true))
+                .isEmpty();
+        assertThat(upgrade(next + " int unrelated;")).isEmpty();
+        assertThat(upgrade(next + " int unrelated; @Migration(from = 2) void g(None old) { early++; }"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long n; A(long given) { n = given; }                                    | n = 7;                    | 7
+            long n; A(long given) { set(given); } void set(long to) { n = to; }     | set(7);                   | 7
+            long n; A(long given) { n = given; }                                    | List.of(7L).forEach(x -> n = x); | 7
+            final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | n.add(7L);                | [7]
+            final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | ''                        | []
+            """)
+    void oneThatSetsOrFillsItIsEnough(String members, String body, String first) {
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo(first);
+    }
+
+    @Test
+    void theMigrationFromEachFormMustSetIt() {
+        assertThat(upgrade(MIGRATION)).isEmpty();
+        String members = "long n; A(long given) { n = given; } @Migration(from = 2) void g(None old) { n = 7; }";
+        assertThat(upgrade(members + MIGRATION)).contains("from form 1");
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { g(old); }"), "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("7");
+    }
+
+    @Test
+    void aFinalFieldThatEveryObjectHasNeedsNothingUnlessTheMigrationTakesIt() {
+        String members = "final long n; long m; A() { this(5); } A(long given) { n = given; }";
+        String taking = " record Old(long %s) {} @Migration(from = 1) void f(Old old) { m = 1; }";
+        assertThat(new Versions(source(members, "", "n")).upgrade(source(members + taking.formatted("m"), "", "n")))
+                .isEmpty();
+        assertThat(new Versions(source(members, "", "n")).upgrade(source(members + taking.formatted("n"), "", "n")))
+                .singleElement()
+                .asString()
+                .startsWith("app.A.n is set only by the constructor");
+    }
+
     /** Each compiles as its neighbour does, which must give another value. */
     @ParameterizedTest
     @ValueSource(
