@@ -7,10 +7,9 @@ Found by: an independent tester (a model), on real nodes.
 **Cause.** The second node's accusation had another id, so no [dismissal](bug-an-accusation-outlived-its-turn.md) covered it, and nothing said that it was older than the parking.
 
 **Fix.** An accusation carries its turn's time, by the vat's own clock, which never goes back. A node remembers when it parked each of its last 1,024 culprits, once that has committed. It dismisses any accusation of an earlier try, and tells the others.
-A retry comes after the parking, so one that stops a node is still parked. A time in the parked turn's row would have outlasted the node, but it would not protect an equal call after the retry.
+A retry comes after the parking, so one that stops a node is still parked. That memory also protects an equal call after the retry.
+It ends with the node, so a retry brings the time of its parking from its own row, and the node that runs it remembers that too.
 
-**Cost.** One more number in an accusation, and in a line of `running-turns`. An earlier build's line has none, and is never dismissed in this way.
+**Cost.** A turn that stops a node is listed as parked since then, even if it was parked earlier for another reason. One more number in an accusation, and in a line of `running-turns`. An earlier build's line has none, and is never dismissed in this way.
 
-**What stays.** If the node that parked the turn has itself restarted by then, the first retry can still be parked. Nothing is lost, and the second runs.
-
-**Test.** `CulpritsTest.aRetryRunsThough*`, `soItDoesUnderAnotherLeader*` and `aRetryThatStopsANodeIsParkedAgain`.
+**Test.** `CulpritsTest.aRetryRunsThough*`, `soItDoes*` and `aRetryThatStopsANodeIsParkedAgain`, and `ParkingTest.aRetryIsToldWhen*`.

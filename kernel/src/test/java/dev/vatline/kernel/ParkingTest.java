@@ -232,6 +232,30 @@ class ParkingTest {
     }
 
     @Test
+    void aRetryIsToldWhenItWasLastParkedForStoppingANode() {
+        List<Long> pardons = new ArrayList<>();
+        List<Long> times = new ArrayList<>();
+        script.on("fatal", play -> {
+            pardons.add(play.delivery.pardonedMillis());
+            times.add(play.delivery.timeMillis());
+            if (times.size() == 1) {
+                play.parks();
+            } else if (times.size() == 2) {
+                play.parks(Errors.stoppedNode("it could not be stopped", "vat ann"));
+            }
+        });
+        script.client.tell(ann, "fatal");
+        script.client.tell(ann, "fatal");
+        script.settle();
+        mend();
+        script.rig.machines.getFirst().crash(10);
+        script.settle();
+        mend();
+
+        assertThat(pardons).containsExactly(0L, 0L, times.get(1), 0L);
+    }
+
+    @Test
     void aHostsTurnFailsInstead() {
         assertThat(script.client.ask(Names.host(0), "buggy")).isInstanceOf(Outcome.Failure.class);
     }

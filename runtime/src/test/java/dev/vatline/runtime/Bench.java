@@ -39,6 +39,7 @@ public final class Bench implements Delivery {
     private final TurnScope scope = new TurnScope(this);
     private long serial = Names.FIRST_SERIAL;
     private long nowMillis = NOW_MILLIS;
+    public long pardonedMillis;
     private long object;
     private Value message = Value.EMPTY;
     private boolean continuation;
@@ -171,6 +172,11 @@ public final class Bench implements Delivery {
     @Override
     public byte[] grant() {
         return grant;
+    }
+
+    @Override
+    public long pardonedMillis() {
+        return pardonedMillis;
     }
 
     @Override

@@ -49,6 +49,11 @@ public interface Delivery {
     /** Since the epoch. It never goes back, even when leadership moves. */
     long timeMillis();
 
+    /** If this is the retry of a turn that was parked for stopping a node: a time no later than that parking. Otherwise zero. */
+    default long pardonedMillis() {
+        return 0;
+    }
+
     /** Whether this long has passed since a moment, without the steps that the kernel's time took on the word of a clock. */
     default boolean hasElapsed(long sinceMillis, long lengthMillis) {
         return timeMillis() - sinceMillis >= lengthMillis;

@@ -31,7 +31,10 @@ public final class ParkedTurns {
         public final long vat;
         final long object;
         final boolean isCall;
-        final long timeMillis;
+
+        /** When it was first parked, or last for stopping a node. */
+        long timeMillis;
+
         long resolver;
         long attempts;
         Decision decision = Decision.WAIT;
@@ -110,11 +113,20 @@ public final class ParkedTurns {
         }
     }
 
+    /** When a turn was parked for stopping a node, or zero if it was not. */
+    long pardonedMillis(long id) {
+        Row row = rows.peek(0, id);
+        return row != null && Errors.isStoppedNode(row.failure) ? row.timeMillis : 0;
+    }
+
     /** Notes an attempt that did not get through. */
     void park(long id, long vat, long object, boolean isCall, Turn attempt) {
         Outcome.Failure whole = (Outcome.Failure) attempt.outcome();
         Outcome.Failure why = Failures.brief(whole).withDetails(whole.details());
         Row row = rows.editOrAdd(0, id, () -> new Row(vat, object, isCall, store.timeMillis(), why));
+        if (Errors.isStoppedNode(why)) {
+            row.timeMillis = store.timeMillis();
+        }
         row.failure = why;
         row.resolver = attempt.resolver();
         row.decision = Decision.WAIT;

@@ -140,7 +140,7 @@ public final class Parking {
             return;
         }
         turns.admit(vat, call);
-        Turn attempt = turns.deliver(vat, call);
+        Turn attempt = turns.deliver(vat, call, 0);
         if (attempt != null) {
             Stall stall = stall(vat, call.target());
             calls.push(call.target(), stall.calls, call);
@@ -159,7 +159,7 @@ public final class Parking {
             }
             return;
         }
-        Turn attempt = turns.resume(vat, id, step);
+        Turn attempt = turns.resume(vat, id, step, 0);
         if (attempt != null) {
             stall = stall(vat, step.object);
             pushStep(vat, stall, id, step);
@@ -272,7 +272,7 @@ public final class Parking {
         if (!stall.isCallTried) {
             turns.admit(vat, call);
         }
-        Turn attempt = turns.deliver(vat, call);
+        Turn attempt = turns.deliver(vat, call, parkedTurns.pardonedMillis(stall.parked));
         if (attempt != null) {
             parkCall(vat, stall, call, attempt);
         } else {
@@ -284,7 +284,7 @@ public final class Parking {
     private void runStep(Vat vat, long object, Stall stall) {
         long id = steps.get(object, stall.steps.head()).id;
         Continuation step = continuations.peek(vat.id, id);
-        Turn attempt = step == null ? null : turns.resume(vat, id, step);
+        Turn attempt = step == null ? null : turns.resume(vat, id, step, parkedTurns.pardonedMillis(id));
         if (attempt != null) {
             park(vat, stall, id, object, false, attempt);
         } else {

@@ -124,7 +124,7 @@ public final class Turns {
 
     /** Delivers the first message of an admitted call. If that must be parked or held, returns its turn, and nothing has changed. */
     @Nullable
-    Turn deliver(Vat vat, Call call) {
+    Turn deliver(Vat vat, Call call, long pardonedMillis) {
         byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
         Watcher watcher = call.reply().watcher();
         Trace trace = observer.turnStarted(
@@ -132,6 +132,7 @@ public final class Turns {
         Actor actor = actor(vat, call, trace);
         meters.called();
         View view = new View(vat, actor, call.steps().first().value(), false, grant);
+        view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
         if (view.waits(turn, false)) {
             return turn;
@@ -148,10 +149,11 @@ public final class Turns {
 
     /** Runs a continuation and removes it. If it must be parked or held, returns its turn, and nothing has changed. */
     @Nullable
-    Turn resume(Vat vat, long id, Continuation continuation) {
+    Turn resume(Vat vat, long id, Continuation continuation, long pardonedMillis) {
         Trace trace = observer.turnStarted(continuation.trace, continuation.promises, Names.NONE);
         Actor actor = Actor.ofTurn(vat.id, continuation.object, trace, null);
         View view = new View(vat, actor, continuation.message, !continuation.isCall, null);
+        view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
         if (view.waits(turn, true)) {
             return turn;
@@ -245,6 +247,7 @@ public final class Turns {
         private final List<Long> seenFailures = new ArrayList<>();
         private Set<Long> listedRoots = Set.of();
         private Runnable whenSaved = () -> {};
+        private long pardonedMillis;
         private boolean isHandingOut;
         private HandOuts.@Nullable Plan standIns;
 
@@ -394,6 +397,11 @@ public final class Turns {
         @Override
         public byte @Nullable [] grant() {
             return grant;
+        }
+
+        @Override
+        public long pardonedMillis() {
+            return pardonedMillis;
         }
 
         @Override

@@ -149,6 +149,10 @@ public final class Culprits {
     }
 
     private Turn run(Programs programs, Delivery delivery, RunningTurns.Opening opening) {
+        if (delivery.pardonedMillis() > 0) {
+            // The node that parked it may have restarted since, and forgotten that.
+            noteParking(Likeness.of(delivery), delivery.pardonedMillis());
+        }
         Charge charge = known.isEmpty() ? null : meet(delivery, opening);
         if (charge != null && charge.isProven()) {
             running.end();
@@ -184,7 +188,7 @@ public final class Culprits {
     }
 
     private synchronized void noteParking(Likeness turn, long timeMillis) {
-        parkings.putLast(turn, timeMillis);
+        parkings.putLast(turn, Math.max(timeMillis, parkings.getOrDefault(turn, 0L)));
         if (parkings.size() > REMEMBERED_PARKINGS) {
             parkings.pollFirstEntry();
         }

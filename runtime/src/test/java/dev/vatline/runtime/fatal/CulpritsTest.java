@@ -214,6 +214,20 @@ class CulpritsTest {
         assertThat(second.parks(OBJECT, 1)).isFalse();
     }
 
+    /** Only the parked turn's row knows of the parking. A retry that stops a node still counts. */
+    @Test
+    void soItDoesThoughTheNodeThatParkedItHasRestarted() {
+        first.fail(second, Charge.STUCK);
+        second.kernel.pass(ELECTION_MILLIS);
+        second.kernel.pardonedMillis = second.kernel.timeMillis();
+        assertThat(second.parks(OBJECT, 1)).isFalse();
+
+        second.fail(third, Charge.STUCK);
+        third.kernel.pass(2 * ELECTION_MILLIS);
+        third.kernel.pardonedMillis = second.kernel.pardonedMillis;
+        assertThat(third.parks(OBJECT, 1)).isTrue();
+    }
+
     @Test
     void aRetryThatStopsANodeIsParkedAgain() {
         first.fail(second, Charge.STUCK);
