@@ -31,6 +31,8 @@ public final class Capture {
     /** The stamp of a packet that has none. No backup has this number. */
     public static final long NONE = 0;
 
+    static final String BUSY = "another backup is under way";
+
     private static final int PART_BYTES = 1 << 20;
 
     /** A scan decodes its rows on the kernel's loop, so its parts are smaller. */
@@ -133,7 +135,7 @@ public final class Capture {
     private void step(AdminRequest.Copy request, KernelDriver driver, Consumer<AdminReply> reply) {
         if (isStart(request.step())) {
             if (backup != NONE && loop.steadyNanos() - heardNanos < YIELD_NANOS) {
-                reply.accept(new AdminReply.Refused("another backup is under way"));
+                reply.accept(new AdminReply.Refused(BUSY));
                 return;
             }
             end();

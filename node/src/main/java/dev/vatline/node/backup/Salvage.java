@@ -127,6 +127,12 @@ public final class Salvage {
                 return read(renews);
             } catch (SurveyReader.InTransit _) {
                 tools.pause(PAUSE.multipliedBy(pauses));
+            } catch (BackupException e) {
+                // That may be its own last survey, since nothing waits for a kernel to hear that one has ended.
+                if (!String.valueOf(e.getMessage()).endsWith(Capture.BUSY)) {
+                    throw e;
+                }
+                tools.pause(PAUSE.multipliedBy(pauses));
             }
         }
         return survey(renews);
