@@ -12,4 +12,8 @@ Found by: an independent tester (a model), on real nodes.
 
 **What stays.** Timers that were set earlier, and come due together, still ring in one queue. A bystander's calls from during the cut are part of the backlog, since a stored frame does not say whose it is.
 
-**Test.** `BystandersTest`, and `SendQueueTest.aLongBacklog*`. `herRequestToTheDirectory*` is expected to fail.
+**Tried for the directory.** Its callers are slowed only once their kernel has over 8,192 messages waiting. Slowing them from 512 in its own inbox took the worst lookup beside 60,000 creations
+from 10.3 s to 4.2 s, in single runs. That was not kept. A window counts bytes and not work, never stops its source, and cannot touch what one turn sends, so the wait had no bound. It would also slow every
+other call from those sources to that kernel. A queue for each caller was not built: it must keep the order of requests whose callers have heard from each other.
+
+**Test.** `BystandersTest`, and `SendQueueTest.aLongBacklog*`. `herRequestToTheDirectory*`, `herTimerDoesNotWaitForMany*` and `norDoesHerCallFromDuringTheCut` are expected to fail.

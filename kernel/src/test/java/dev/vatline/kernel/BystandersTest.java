@@ -51,17 +51,29 @@ class BystandersTest {
     }
 
     @Test
+    @ExpectedToFail("all vats' timers ring in one queue, by their deadlines")
+    void herTimerDoesNotWaitForManyThatCameDueJustBefore() {
+        long[] dueMillis = {0};
+        script.on("set", play -> {
+            dueMillis[0] = play.delivery.timeMillis() + 10_000;
+            IntStream.range(0, FLOOD).forEach(_ -> setTimer(play, "flooded", dueMillis[0]));
+        });
+        script.on("nap", play -> setTimer(play, "woke", dueMillis[0] + 1));
+        script.on("woke", play -> script.seen.add(String.valueOf(play.delivery.timeMillis() - dueMillis[0])));
+        client.tell(flooder, "set");
+        script.rig.clock.runFor(1_000);
+        client.tell(ann, "nap");
+        script.rig.clock.runFor(1_000);
+        script.rig.machines.get(1).crawl();
+
+        script.rig.clock.runUntil("she woke", () -> !script.seen.isEmpty());
+
+        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(20);
+    }
+
+    @Test
     void herCallAfterAHealDoesNotWaitForTheBacklogOfTheCut() {
-        long sink = script.vat("sink", 2);
-        long bob = script.vat("bob", 2);
-        script.on(
-                "flood",
-                play -> IntStream.range(0, FLOOD)
-                        .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
-        script.on("call", play -> play.tell(play.argument(0), "light"));
-        script.rig.network.freeze(1, 2, 20_000);
-        client.ask(flooder, "flood", sink);
-        script.rig.clock.runFor(15_000);
+        long bob = floodDuringACut();
         script.rig.machines.get(1).use(kernel -> kernel.routeChanged(2));
         script.rig.clock.runUntil("the flood had begun to arrive", () -> flooded > 0);
 
@@ -70,6 +82,19 @@ class BystandersTest {
 
         assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
         script.finish();
+    }
+
+    @Test
+    @ExpectedToFail("a stored frame does not say whose it is, so all that goes again goes oldest first")
+    void norDoesHerCallFromDuringTheCut() {
+        long bob = floodDuringACut();
+        client.tell(ann, "call", bob);
+        script.rig.clock.runFor(1_000);
+
+        script.rig.machines.get(1).use(kernel -> kernel.routeChanged(2));
+        script.rig.clock.runUntil("hers had come", () -> !script.seen.isEmpty());
+
+        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
     }
 
     @Test
@@ -90,6 +115,21 @@ class BystandersTest {
         script.rig.clock.runUntil("hers had come", () -> !script.seen.isEmpty());
 
         assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 2);
+    }
+
+    /** Returns Bob, who is beside the flood's sink. The cut lasts five more seconds. */
+    private long floodDuringACut() {
+        long sink = script.vat("sink", 2);
+        long bob = script.vat("bob", 2);
+        script.on(
+                "flood",
+                play -> IntStream.range(0, FLOOD)
+                        .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
+        script.on("call", play -> play.tell(play.argument(0), "light"));
+        script.rig.network.freeze(1, 2, 20_000);
+        client.ask(flooder, "flood", sink);
+        script.rig.clock.runFor(15_000);
+        return bob;
     }
 
     private static void setTimer(Play play, String word, long dueMillis) {
