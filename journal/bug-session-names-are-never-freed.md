@@ -1,11 +1,15 @@
 # An expired session's name is never freed
 
-**How it shows.** A token's holder that gives each process a new session name is refused with `NotAllowed` once a shard of the directory lists 100,000 of them, though those sessions have expired. A name that it has used still works, in the kernel where it was first opened.
+**How it showed.** A token's holder that gave each process a new session name was refused with `NotAllowed` for good once a shard of the directory listed 100,000 of them, though those sessions had expired.
 
 Found by: an independent tester (a model), as a lead. The simulator confirms it.
 
 **Cause.** Nothing tells the name's shard that its session has ended.
 
-**Not fixed.** A process asks the shard for the kernel, and attaches there later. If the name were freed in between, a second process could open it in another kernel, and each would run the same key once. A safe release needs the kernel to check each attachment against the shard's claim, which is a change of the protocol.
+**Fix.** The limit is now on a holder's new names in a week. A count that is full starts again if it began a week ago, or before there was a record of that.
 
-**Test.** `OnceTest.anExpiredSessionsNameIsFree`, expected to fail.
+**Cost.** One more row for each holder in a shard. A holder can add 100,000 small rows a week to each.
+
+**Not fixed.** A name still keeps its row, and the kernel where it was first opened. A process asks the shard for the kernel, and attaches there later. If the name were freed in between, a second process could open it in another kernel, and each would run the same key once. A safe release needs the kernel to check each attachment against the shard's claim, which is a change of the protocol. A limit on an attach's age would not do, since a machine's steady clock stops while it is suspended.
+
+**Tests.** `InheritedSessionsTest.aHoldersNamesCount*`. `OnceTest.anExpiredSessionsNameIsFree` is expected to fail.

@@ -38,11 +38,19 @@ public final class SystemObject extends Reception {
 
     private static final Duration SHORTEST_TICKET_LIFETIME = Duration.ofMinutes(1);
     private static final Duration LONGEST_TICKET_LIFETIME = Duration.ofMinutes(10);
+
+    /** How many new names a holder may use in {@link #SESSION_NAMES_PERIOD}. A name is never freed, since a process may be on its way to its kernel. */
     static final int MOST_SESSION_NAMES = 100_000;
+
+    private static final Duration SESSION_NAMES_PERIOD = Duration.ofDays(7);
 
     private final Table<String, Shard.Listing> vats = table();
     private final Table<SessionName, Integer> sessions = table();
     private final Table<String, Integer> sessionsByHolder = table();
+
+    /** When each of those counts began, unless an earlier version began it. */
+    private final Table<String, Instant> sessionsCountedSince = table();
+
     private final Table<String, Registry.Registration> programs = table();
     private final Table<String, Schema> schemas = table();
     private final Table<String, byte[]> jars = table();
@@ -91,7 +99,11 @@ public final class SystemObject extends Reception {
             return Promise.failed(refusal);
         }
         if (earlier < 0 && sessionsByHolder.getOrDefault(holder, 0) >= MOST_SESSION_NAMES) {
-            throw new Refusals.NotAllowed(holder + " has used too many session names: reuse one");
+            Instant since = sessionsCountedSince.getOrDefault(holder, Instant.EPOCH);
+            if (now().isBefore(since.plus(SESSION_NAMES_PERIOD))) {
+                throw new Refusals.NotAllowed(holder + " has used too many session names in a week: reuse one");
+            }
+            sessionsByHolder.remove(holder);
         }
         return listSession(holder, name, kernel);
     }
@@ -99,7 +111,11 @@ public final class SystemObject extends Reception {
     private Promise<Integer> listSession(String holder, String name, int kernel) {
         SessionName session = new SessionName(holder, name);
         if (!sessions.containsKey(session)) {
-            sessionsByHolder.put(holder, sessionsByHolder.getOrDefault(holder, 0) + 1);
+            int counted = sessionsByHolder.getOrDefault(holder, 0);
+            if (counted == 0) {
+                sessionsCountedSince.put(holder, now());
+            }
+            sessionsByHolder.put(holder, counted + 1);
             sessions.put(session, kernel);
         } else if (hosts.topology().isAbandoned(sessions.getOrDefault(session, kernel))) {
             sessions.put(session, kernel);

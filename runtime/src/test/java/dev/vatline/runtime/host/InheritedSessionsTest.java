@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Names;
 import dev.vatline.runtime.Bench;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class InheritedSessionsTest {
@@ -23,5 +24,21 @@ class InheritedSessionsTest {
         assertThat(bench.ask(HOST, "holdSession", "shop", "survivor", 0)).hasToString("7");
         assertThatThrownBy(() -> bench.ask(HOST, "holdSession", "shop", "new", 0))
                 .hasMessageContaining("too many session names");
+    }
+
+    @Test
+    void aHoldersNamesCountAgainstItForOnlyAWeekAndStillKeepTheirKernels() {
+        for (int week = 0; week < 2; week++) {
+            for (int number = 0; number < SystemObject.MOST_SESSION_NAMES; number++) {
+                assertThat(bench.ask(HOST, "holdSession", "shop", week + "-" + number, 3))
+                        .hasToString("3");
+            }
+            bench.pass(Duration.ofDays(6).toMillis());
+            assertThatThrownBy(() -> bench.ask(HOST, "holdSession", "shop", "new", 0))
+                    .hasMessageContaining("too many session names");
+            bench.pass(Duration.ofDays(1).toMillis());
+        }
+
+        assertThat(bench.ask(HOST, "holdSession", "shop", "0-0", 5)).hasToString("3");
     }
 }

@@ -329,7 +329,7 @@ class OnceTest extends ClientTestBase {
 
     @Test
     @ExpectedToFail(
-            "the directory is never told that a session has expired, so its name counts against its holder for ever")
+            "the directory is never told that a session has expired, so its name keeps its row and its kernel for ever")
     void anExpiredSessionsNameIsFree() {
         client.awaitSaved();
         client.close();
