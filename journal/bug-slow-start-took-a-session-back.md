@@ -8,7 +8,10 @@ Found by: a model that read the code. The simulator then showed it.
 
 **Fix.** Each attach says how long ago its process began to connect, by that process's steady clock. The session saves that moment, and turns away a process that began over a second before it.
 Keeping it only in the leader's memory was tried first, and let the older process win by reaching a new leader first.
+An attach that the network delivered seconds late still made its process seem that much newer, as a model that read the code found. The node now says when it welcomed the client, which was before the attach was sent.
+If over a second lies between the two, and the holder may be the newer within that doubt, the client is told to connect again.
 
 **Cost.** The clients' protocol changes, and a session's row gains a number. While a kernel's time runs at half speed, a process that waited longer to connect than the time between the two starts can be taken for the older. Its `connect` fails, and the next succeeds.
+So it is if the holder's own attach was late by more than that time, or if a round trip always takes a second more than it.
 
 **Test.** `TakeOverTest`.

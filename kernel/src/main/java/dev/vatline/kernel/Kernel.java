@@ -57,7 +57,12 @@ public interface Kernel {
     void lead(int term, IntPredicate isOverriddenSince);
 
     /** Starts a client's connection. Its number must be higher than that of every earlier one. */
-    void clientConnected(long connection, Principal principal);
+    default void clientConnected(long connection, Principal principal) {
+        clientConnected(connection, principal, 0);
+    }
+
+    /** The same, for a client that its node welcomed {@code waitedMillis} ago. Nothing that it sends here is older. */
+    void clientConnected(long connection, Principal principal, long waitedMillis);
 
     /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */
     void receiveFromClient(long connection, byte[] packet);

@@ -139,8 +139,8 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void clientConnected(long connection, Principal principal) {
-        hosting.clients.connected(connection, principal);
+    public void clientConnected(long connection, Principal principal, long waitedMillis) {
+        hosting.clients.connected(connection, principal, waitedMillis);
     }
 
     @Override

@@ -15,6 +15,9 @@ final class Attachment {
     final long connection;
     final Principal principal;
 
+    /** When its node welcomed it, by the kernel's time. */
+    final long welcomedMillis;
+
     final ArrivedParts parts;
     final Debt debt = new Debt();
 
@@ -48,7 +51,8 @@ final class Attachment {
     /** The numbers of the unsent events that may be previewed. */
     final Deque<Long> certainEvents = new ArrayDeque<>(0);
 
-    Attachment(long connection, Principal principal, ArrivedParts parts) {
+    Attachment(long connection, Principal principal, long welcomedMillis, ArrivedParts parts) {
+        this.welcomedMillis = welcomedMillis;
         this.parts = parts;
         this.connection = connection;
         this.principal = principal;

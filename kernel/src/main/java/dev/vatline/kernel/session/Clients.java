@@ -54,9 +54,9 @@ public final class Clients {
         this.requests = requests;
     }
 
-    public void connected(long connection, Principal principal) {
-        connections.put(
-                connection, new Attachment(connection, principal, new ArrivedParts(store, requests.mostBytes())));
+    public void connected(long connection, Principal principal, long waitedMillis) {
+        var parts = new ArrivedParts(store, requests.mostBytes());
+        connections.put(connection, new Attachment(connection, principal, store.timeMillis() - waitedMillis, parts));
     }
 
     public void disconnected(long connection) {
@@ -202,6 +202,12 @@ public final class Clients {
         long openedMillis = store.timeMillis() - Math.clamp(attach.ageMillis(), 0, store.timeMillis());
         if (!returns && isHeldByALaterProcess(session, openedMillis)) {
             dismiss(attachment, TAKEN_OVER);
+            return;
+        }
+        long lateMillis = store.timeMillis() - attachment.welcomedMillis;
+        if (!returns && lateMillis > TIE_MILLIS && isHeldByALaterProcess(session, openedMillis - lateMillis)) {
+            // It may be that much older than it said. If it is alive, it will say again.
+            dismiss(attachment, new ToClient.Displaced());
             return;
         }
         if (earlier != null && returns) {

@@ -55,6 +55,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private final Self self;
     private final Accepted connection;
     private final Token token;
+    private final long welcomedMillis;
 
     /** Whether it came past the node's limit of clients, and so may only administer. */
     private final boolean isSpare;
@@ -79,6 +80,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         this.connection = connection;
         this.token = token;
         told = self.map();
+        welcomedMillis = home.loop.steadyMillis();
         reassuredNanos = home.loop.steadyNanos();
     }
 
@@ -173,7 +175,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     @Override
     public void serve(KernelDriver driver) {
         if (stage instanceof Waiting waiting) {
-            long number = driver.connect(this, token.principal());
+            long number = driver.connect(this, token.principal(), home.loop.steadyMillis() - welcomedMillis);
             // A kernel that failed just then has already detached this client.
             if (stage instanceof Waiting) {
                 stage = new Attached(driver, number);

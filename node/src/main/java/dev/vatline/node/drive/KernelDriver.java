@@ -180,10 +180,10 @@ public final class KernelDriver {
     }
 
     /** Returns the connection's number. */
-    public long connect(Client client, Principal principal) {
+    public long connect(Client client, Principal principal, long waitedMillis) {
         long connection = ++lastConnection;
         clients.put(connection, client);
-        tell(_ -> kernel.clientConnected(connection, principal));
+        tell(_ -> kernel.clientConnected(connection, principal, waitedMillis));
         return connection;
     }
 

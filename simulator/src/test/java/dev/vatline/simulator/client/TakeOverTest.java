@@ -6,12 +6,20 @@ import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.wire.session.FromClient;
+
 import org.junit.jupiter.api.Test;
 
 /** The newest process wins a named session, whichever reaches the cluster last. */
 class TakeOverTest extends ClientTestBase {
+    private static final Duration LATE = Duration.ofSeconds(10);
+
     @Test
     void aProcessThatWasCutOffAtItsStartDoesNotTakeTheSessionFromALaterOne() {
         SimulatedClient older = teller("older");
@@ -60,6 +68,55 @@ class TakeOverTest extends ClientTestBase {
         world.run(Duration.ofSeconds(15));
 
         assertThat(newer.client().ended()).isNotDone();
+    }
+
+    @Test
+    void norByAnAttachThatTheNetworkDeliversLate() {
+        SimulatedClient older = teller("older");
+        delayAttachOf(older);
+        world.run(Duration.ofSeconds(2));
+        Client newer = teller("newer").client();
+        desk(newer, "second", WEST);
+
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(newer.ended()).isNotDone();
+        assertThat(world.await(older.client().ended())).hasMessageContaining("taken the session over");
+    }
+
+    @Test
+    void aLaterProcessWinsThoughItsAttachIsLate() {
+        Client older = teller("older").client();
+        desk(older, "first", WEST);
+        SimulatedClient newer = teller("newer");
+        delayAttachOf(newer);
+
+        desk(newer.client(), "second", WEST);
+        world.run(LATE.multipliedBy(2));
+
+        assertThat(world.await(older.ended())).hasMessageContaining("taken the session over");
+        assertThat(newer.client().ended()).isNotDone();
+    }
+
+    /** Runs until a process attaches to the named session. That, and all that it sends for three seconds, is late. */
+    private void delayAttachOf(SimulatedClient process) {
+        List<Host> slowed = new ArrayList<>();
+        SimulatedNetwork network = world.network();
+        network.tap((from, to, packet) -> {
+            if (from == process.host() && slowed.isEmpty() && isNamedAttach(packet)) {
+                slowed.addAll(world.nodes().stream().map(SimulatedNode::host).toList());
+                Duration usual = Duration.ofNanos(network.delayNanos(from, to));
+                slowed.forEach(node -> network.setDelay(from, node, LATE));
+                world.after(Duration.ofSeconds(3), () -> slowed.forEach(node -> network.setDelay(from, node, usual)));
+            }
+        });
+        world.runUntil(() -> !slowed.isEmpty());
+    }
+
+    private static boolean isNamedAttach(byte[] packet) {
+        return ToNode.decode(packet) instanceof ToNode.Packet(byte[] bytes)
+                && FromClient.decode(bytes).getFirst() instanceof FromClient.Attach attach
+                && attach.lasting();
     }
 
     private Cut cutOff(SimulatedClient process) {
