@@ -73,6 +73,9 @@ final class Held implements NameHandle {
     /** Whether it is the resolver that a completion stage decides, whenever that completes. */
     boolean isOfStage;
 
+    /** For a promise that follows a completion stage: a number that all promises of that stage share. */
+    long stageIdentity = Names.NONE;
+
     /** Whether it is a promise of room to send. */
     boolean isRoom;
 

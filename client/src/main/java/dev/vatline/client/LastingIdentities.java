@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.base.Names;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A number for each of the client's objects that lasts as long as the object does, and does not keep it alive. Its alias
- * lasts only while the cluster or a handle refers to it. The loop owns this.
+ * lasts only while the cluster or a handle refers to it. Any thread can use this.
  */
 final class LastingIdentities {
     private static final class Key extends WeakReference<Object> {
@@ -37,12 +38,18 @@ final class LastingIdentities {
 
     /** For an object, the alias that it had when this was first asked. */
     long of(Held own) {
+        if (own.stageIdentity != Names.NONE) {
+            return own.stageIdentity;
+        }
+        ExportedObject.Target target = own.export == null ? null : own.export.target;
+        return target == null ? own.name() : of(target.object(), own.name());
+    }
+
+    /** The number that an object was first offered. */
+    synchronized long of(Object object, long offered) {
         for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
             numbers.remove(gone);
         }
-        ExportedObject.Target target = own.export == null ? null : own.export.target;
-        return target == null
-                ? own.name()
-                : numbers.computeIfAbsent(new Key(target.object(), collected), _ -> own.name());
+        return numbers.computeIfAbsent(new Key(object, collected), _ -> offered);
     }
 }

@@ -23,6 +23,7 @@ final class Offers {
     /** Each earlier process may have left an object one more label. This many fit in a request, however long they are. */
     private static final int REQUEST_LABELS = 256;
 
+    private final LastingIdentities stages = new LastingIdentities();
     private final Incarnation session;
     private final ClientScope scope;
     private final ProgramWaits waits;
@@ -76,7 +77,9 @@ final class Offers {
     <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
         Deferred<T> deferred = newPromise();
         CompletableFuture<Void> decided = new CompletableFuture<>();
-        scope.own(Objects.requireNonNull(References.handleOf(deferred.promise()))).decided = decided;
+        Held promise = scope.own(Objects.requireNonNull(References.handleOf(deferred.promise())));
+        promise.decided = decided;
+        promise.stageIdentity = stages.of(stage, promise.name());
         Held resolver = scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())));
         resolver.isOfStage = true;
         Runnable finish = () -> {

@@ -201,6 +201,21 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
+    void promisesOfOneStageAreTheSameInOneProcess() {
+        var cents = CompletableFuture.completedFuture(200L);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(client.await(client.once("key", () -> find("ann").echo(client.promise(cents)))))
+                    .isEqualTo(200);
+        }
+
+        var more = CompletableFuture.completedFuture(999L);
+        assertFails(
+                () -> client.await(client.once("key", () -> find("ann").echo(client.promise(more)))),
+                NOT_RUN,
+                "KeyReused");
+    }
+
+    @Test
     void anOwnObjectIsTheSameAfterTheClusterHasForgottenIt() {
         Desk.Listener listener = Promise::of;
         assertThat(client.await(client.once("key", () -> find("ann").listen(listener))))

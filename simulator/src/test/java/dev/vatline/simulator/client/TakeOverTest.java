@@ -3,17 +3,16 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.platform.wire.ToNode;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.wire.session.FromClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.vatline.platform.wire.ToNode;
-import dev.vatline.wire.session.FromClient;
-
 import org.junit.jupiter.api.Test;
 
 /** The newest process wins a named session, whichever reaches the cluster last. */
