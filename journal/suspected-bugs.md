@@ -6,7 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Sessions | An older process's attach that the network delivers seconds late could still take a named session back. `release` can break a reference inside a settled promise that a queued call brings. |
 | Upgrades | A step that is saved after an upgrade fails, and is not parked, if it reads an older promise whose value no longer fits. On the class path, a migration can leave a field zero that only the constructor sets. |
 | Counts | During a move, `status` can count failures twice, or miss parked turns that are on a link. |
 | Audit log | After `override map`, a change older than the last 32 entries can lack its own. |
@@ -23,8 +22,9 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. Two turns near the limit on references can together fill the heap. |
-| Feeds | An entry with over 25,000 promises can be too large to read. |
-| Labels | Each restart that passes an object before it publishes it adds a label. At about 100,000, `publish` would be refused. |
+| Feeds | An entry with over 50,000 promises that a release saved can be too large to read. |
+| Sessions | A dead process that held over 500,000 references holds up the calls behind its repeated `once`. After a late attach, the next process's first `connect` can fail. |
+| Labels | Each restart that passes an object before it publishes it leaves a label. |
 | Long steps | Seams and answers that come after a moving vat has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | JavaScript | A result that was asked for and then disposed of is kept until it settles if its call had not left the gateway, or only a part of it was asked for. |
