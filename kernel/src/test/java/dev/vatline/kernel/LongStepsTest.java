@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
@@ -155,25 +156,7 @@ class LongStepsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anHeirSetsTheAlarmsThatRangDuringAMergeAPageAtATimeAndInOrder(boolean crashes) {
-        long startMillis = script.rig.clock.wallMillis() + 20_000;
-        script.on(
-                "set",
-                play -> IntStream.range(0, 1000).map(i -> play.number() + i).forEach(number -> {
-                    long id = play.delivery.fresh(Names.Kind.RECORD);
-                    play.act(new Act.Await(
-                            id, play.self(), value("at " + number), new long[0], 1, startMillis + number));
-                }));
-        script.on("at", play -> script.seen.add("at " + play.number()));
-        for (int done = 0; done < MANY; done += 1000) {
-            client.ask(Names.host(1), "set " + done);
-        }
-        Machine heir = script.rig.machines.getFirst();
-        script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil(
-                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
-        script.rig.network.freeze(1, 0, 30_000);
-        script.rig.clock.runUntil("most had rung", () -> count(heir, Space.EARLY_ALARMS) > MANY / 2);
-        heir.crawl();
+        Machine heir = mergeWhileTimersComeDue();
 
         long most = mostRemovedAtOnce(heir, Space.EARLY_ALARMS, crashes);
         script.rig.clock.runUntil("all had run", () -> script.seen.size() == MANY);
@@ -183,6 +166,33 @@ class LongStepsTest {
                 .isEqualTo(IntStream.range(0, MANY)
                         .mapToObj(number -> "at " + number)
                         .toList());
+    }
+
+    /** Its lifetime ends during the merge, after three quarters of the timers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSessionThatIsUsedBeforeTheHeirHasSetItsAlarmAgainHasNoStaleOne(boolean leaves) {
+        script.caller(1, "roamer", false).line.die();
+        script.rig.clock.runFor(Settings.DEFAULT.sessionMillis() - 24_500);
+        Machine heir = mergeWhileTimersComeDue();
+        long[] most = {0};
+        script.rig.clock.runUntil("some were set again", () -> {
+            most[0] = Math.max(most[0], count(heir, Space.EARLY_ALARMS));
+            return count(heir, Space.EARLY_ALARMS) < most[0];
+        });
+        assertThat(count(heir, Space.EARLY_ALARMS)).isGreaterThan(MANY * 3 / 4);
+
+        Line roamer = new Line(script.rig, heir, "roamer", false, _ -> {});
+        if (leaves) {
+            roamer.leave();
+        } else {
+            roamer.die();
+        }
+
+        script.rig.clock.runUntil("all had run", () -> script.seen.size() == MANY);
+        assertThat(heir.kernel().census().sessions()).isEqualTo(leaves ? 1 : 2);
+        script.rig.clock.runFor(Settings.DEFAULT.sessionMillis() + 1000);
+        assertThat(heir.kernel().census().sessions()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -248,6 +258,30 @@ class LongStepsTest {
         });
 
         assertThat(reads[1]).isLessThan(MANY / 4);
+    }
+
+    /** Returns the heir, which crawls, when most of the timers have rung there too early. */
+    private Machine mergeWhileTimersComeDue() {
+        long startMillis = script.rig.clock.wallMillis() + 20_000;
+        script.on(
+                "set",
+                play -> IntStream.range(0, 1000).map(i -> play.number() + i).forEach(number -> {
+                    long id = play.delivery.fresh(Names.Kind.RECORD);
+                    play.act(new Act.Await(
+                            id, play.self(), value("at " + number), new long[0], 1, startMillis + number));
+                }));
+        script.on("at", play -> script.seen.add("at " + play.number()));
+        for (int done = 0; done < MANY; done += 1000) {
+            client.ask(Names.host(1), "set " + done);
+        }
+        Machine heir = script.rig.machines.getFirst();
+        script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
+        script.rig.clock.runUntil(
+                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
+        script.rig.network.freeze(1, 0, 30_000);
+        script.rig.clock.runUntil("most had rung", () -> count(heir, Space.EARLY_ALARMS) > MANY / 2);
+        heir.crawl();
+        return heir;
     }
 
     /** Runs until a space is empty. With {@code crashes}, the leader changes when it has begun to shrink. */

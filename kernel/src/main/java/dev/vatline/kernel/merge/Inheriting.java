@@ -7,16 +7,13 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.stream.Successors.Doubt;
 import dev.vatline.kernel.vat.Vats;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The other kernels' side of a merge, which is mostly the heir's. The heir puts the rows straight into its tables. Only a
@@ -25,7 +22,6 @@ import java.util.Objects;
 public final class Inheriting {
     private static final int ALARMS_AT_ONCE = 16;
     private static final Key FIRST = new Key(0, 0);
-    private static final Key END = new Key(Long.MAX_VALUE, 0);
 
     /** The details of the alarms that carry on with work which is too much for one step. */
     private static final int EARLY_ALARMS = 0;
@@ -39,7 +35,6 @@ public final class Inheriting {
     private final KernelRows rows;
     private final Protocol protocol;
     private final Successors successors;
-    private final Table<Alarms.Alarm> earlyAlarms;
 
     /** How far that work has got. A new leader starts with what is left. */
     private Key nextAlarm = FIRST;
@@ -54,7 +49,6 @@ public final class Inheriting {
         this.rows = rows;
         this.protocol = protocol;
         successors = protocol.successors;
-        earlyAlarms = store.table(Space.EARLY_ALARMS, Alarms.Alarm::write, Alarms.Alarm::read);
     }
 
     public void hear(MergeFrame.Notice notice) {
@@ -97,7 +91,7 @@ public final class Inheriting {
         }
         boolean isEarly = successors.isTakingOver() && vats.has(alarm.vat()) && !protocol.homes.isHere(alarm.vat());
         if (isEarly) {
-            earlyAlarms.put(deadlineMillis, alarm.id(), alarm);
+            alarms.keepEarly(deadlineMillis, alarm);
         }
         return isEarly;
     }
@@ -113,10 +107,7 @@ public final class Inheriting {
 
     /** It goes on with a deadline of zero, so that no later alarm rings before these. */
     private void setSomeAgain() {
-        List<Key> keys = earlyAlarms.keys(nextAlarm, END, ALARMS_AT_ONCE);
-        for (Key key : keys) {
-            alarms.set(key.major(), Objects.requireNonNull(earlyAlarms.remove(key.major(), key.minor())));
-        }
+        List<Key> keys = alarms.setEarlyAgain(nextAlarm, ALARMS_AT_ONCE);
         if (keys.size() == ALARMS_AT_ONCE) {
             nextAlarm = keys.getLast();
             goOn(EARLY_ALARMS, 0);
