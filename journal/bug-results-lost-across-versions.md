@@ -14,9 +14,8 @@ Found by: an independent tester (a model), on real nodes.
 | Mark the values that clients write | A client can pass another vat's result of the wrong type. |
 | Park in every program that was ever upgraded | Any caller could again park nearly any object. |
 
-**Left open.** A step that is saved after the upgrade, and reads an older promise from a field, still fails. The upgrade's check does not compare methods' results, so it accepts a change that then parks steps.
-A new constructor that rounds a result is not noticed, since it cannot be told from one that corrects a caller's value.
+**Left open.** [Some results are still misjudged](bug-results-that-stay-misjudged.md).
 
 **Cost.** Four bytes for each step of a deployed program. A caller's wrong value parks a step that has waited through an upgrade.
 
-**Test.** `ResultsAcrossVersionsTest`, whose last case is expected to fail.
+**Test.** `ResultsAcrossVersionsTest`.

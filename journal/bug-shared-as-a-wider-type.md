@@ -8,6 +8,8 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** The second place takes the first one's object if that fits its type. If it does not, as when the wider field comes first, the turn still fails: two copies would silently part.
 
+A full fix would save the collection's class beside its places. That was not built: it changes the stored form, and the class of collections that share well today.
+
 **Cost.** The changelog has the upgrade step for those programs.
 
-**Test.** `SharedAsWiderTypeTest`.
+**Test.** `SharedAsWiderTypeTest`, whose second case is expected to fail.

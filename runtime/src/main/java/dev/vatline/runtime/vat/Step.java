@@ -66,7 +66,7 @@ final class Step implements NameHandle, InvocationHandler {
         return has(message.bytes(), HAS_RESOLVER) ? names[names.length - 1] : Names.NONE;
     }
 
-    /** Empty if it was saved by an earlier release, on the class path or while another version could run. */
+    /** Empty if it was saved by an earlier release, on the class path, or with a promise that another version could answer. */
     static OptionalInt versionOf(Value message) {
         byte[] bytes = message.bytes();
         return has(bytes, HAS_VERSION)
@@ -128,7 +128,7 @@ final class Step implements NameHandle, InvocationHandler {
         if (call == null) {
             throw new IllegalStateException("a wait names no step: write after(promise).step(arguments)");
         }
-        OptionalInt version = scope.soleVersion();
+        OptionalInt version = scope.soleVersion(call);
         int length = call.bytes().length;
         byte[] bytes = Arrays.copyOf(call.bytes(), length + (version.isPresent() ? Integer.BYTES : 0) + 1);
         if (version.isPresent()) {

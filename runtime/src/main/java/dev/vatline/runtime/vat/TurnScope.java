@@ -18,6 +18,7 @@ import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class TurnScope implements Scope {
     private Optional<Set<String>> doubtful = Optional.empty();
     private boolean isSortedInEveryVersion;
     private OptionalInt version = OptionalInt.empty();
+    private @Nullable NameIndex givenPromises;
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -83,9 +85,26 @@ public final class TurnScope implements Scope {
         return this;
     }
 
-    /** The version that runs, unless it is on the class path or another may answer its calls. */
-    OptionalInt soleVersion() {
-        return doubtful.isPresent() ? OptionalInt.empty() : version;
+    /** The version that runs, unless it is on the class path or another may answer the promises of a step with this call. */
+    OptionalInt soleVersion(Value call) {
+        return doubtful.isPresent() || (isStepOfOtherVersion() && passesOnAPromise(call))
+                ? OptionalInt.empty()
+                : version;
+    }
+
+    private boolean isStepOfOtherVersion() {
+        return delivery.isContinuation() && !version.equals(Step.versionOf(delivery.message()));
+    }
+
+    /** A step that times out waits again for the same promise, which is no newer for that. */
+    private boolean passesOnAPromise(Value call) {
+        if (givenPromises == null) {
+            givenPromises = new NameIndex();
+            Arrays.stream(delivery.message().references())
+                    .filter(Names::isPromise)
+                    .forEach(givenPromises::add);
+        }
+        return Arrays.stream(call.references()).anyMatch(givenPromises::contains);
     }
 
     /** Says whether what this version sorts is known to be sorted in every other, so that a saved order means nothing. */
@@ -201,8 +220,7 @@ public final class TurnScope implements Scope {
         boolean isOnClassPath = delivery.program().isEmpty() && doubtful.isEmpty();
         boolean mayBeOfOtherVersion = isOnClassPath
                 ? bad.kind() == ValueException.Kind.WRONG_TYPE
-                : doubtful.isPresent()
-                        || (delivery.isContinuation() && !version.equals(Step.versionOf(delivery.message())));
+                : doubtful.isPresent() || isStepOfOtherVersion();
         if (mayBeOfOtherVersion) {
             return error;
         }

@@ -22,10 +22,25 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ResultsAcrossVersionsTest {
     private static final String SOURCE = """
             record Money(BigDecimal amount) { Money { %s } }
-            interface I extends Remote { void await(Promise<Long> paid); void price(Promise<Money> price); }
-            interface S { void settle(Promise<Long> paid); void note(Promise<Money> price); }
+            enum State { BOOKED }
+            interface I extends Remote {
+              void await(Promise<Long> paid); void price(Promise<Money> price); void book(Promise<State> state);
+              void poll(Promise<Long> paid); void renew(Promise<Long> paid); void keep(Promise<Long> paid);
+            }
+            interface S {
+              void settle(Promise<Long> paid); void note(Promise<Money> price); void booked(Promise<State> state);
+              void check(Promise<Long> paid); void replace(Promise<Long> paid); void checkKept();
+            }
             class A extends Durable<S> implements I, S {
-              long total; Money last;
+              long total; Money last; State state; Promise<Long> kept;
+              public void book(Promise<State> state) { after(state).booked(state); }
+              public void booked(Promise<State> booked) { state = booked.get(); }
+              public void poll(Promise<Long> paid) { within(Duration.ofSeconds(1), paid).check(paid); }
+              public void check(Promise<Long> paid) { if (paid.isSettled()) settle(paid); else poll(paid); }
+              public void renew(Promise<Long> paid) { within(Duration.ofSeconds(1), paid).replace(paid); }
+              public void replace(Promise<Long> paid) { await(Durable.<Long>newPromise().promise()); }
+              public void keep(Promise<Long> paid) { kept = paid; within(Duration.ofSeconds(1), paid).checkKept(); }
+              public void checkKept() { if (kept.isSettled()) settle(kept); else keep(kept); }
               public void await(Promise<Long> paid) { after(paid).settle(paid); }
               public void price(Promise<Money> price) { after(price).note(price); }
               public void settle(Promise<Long> paid) { total += paid.get(); }
@@ -49,12 +64,33 @@ class ResultsAcrossVersionsTest {
     }
 
     @Test
+    void oneThatWaitedAgainInTheSameVersionOrForANewPromiseFails() {
+        assertThat(resume(timeOut(save("poll")), "text").isParked()).isFalse();
+
+        Act.Await step = save("renew");
+        digest = "second";
+        Turn turn = resume(timeOut(step), "text");
+
+        assertThat(turn.isParked()).isFalse();
+        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
+    }
+
+    @Test
     void oneThatWaitedThroughAnUpgradeIsParked() {
         Act.Await step = save("await");
         digest = "second";
 
         assertThat(resume(step, "text").isParked()).isTrue();
         assertThat(resume(step, 5).outcome()).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void soIsOneThatTimedOutAfterItAndWaitedAgain() {
+        Act.Await first = save("poll");
+        digest = "second";
+        Act.Await third = timeOut(timeOut(first));
+
+        assertThat(resume(third, "text").isParked()).isTrue();
     }
 
     @Test
@@ -82,6 +118,41 @@ class ResultsAcrossVersionsTest {
         program = LoadedProgram.load(Jars.compile(SOURCE.formatted("amount = amount.setScale(2, RoundingMode.DOWN);")));
 
         assertThat(resume(step, new Money(new BigDecimal("1.005"))).isParked()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a promise does not say which version's time it is from, and the new step has only the field")
+    void soIsOneThatReadsAnOlderPromiseFromAField() {
+        Act.Await step = save("keep");
+        digest = "second";
+
+        assertThat(resume(timeOut(step), "text").isParked()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("it cannot be told from a caller's wrong value, which must not park the object")
+    void soIsOneThatMeetsAConstantThatAnotherProgramHasGained() {
+        assertThat(resume(save("book"), "BOOKED_LATE").isParked()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a schema lists the types of parameters, and not those of results")
+    void anUpgradeThatChangesTheTypeOfAResultIsRefused() {
+        String source = """
+                record Receipt(long balance) {}
+                interface I extends Remote { Promise<%1$s> deposit(long amount); }
+                class A extends Durable<Void> implements I {
+                  public Promise<%1$s> deposit(long amount) { return Promise.of(%2$s); }
+                }""";
+        Versions app = new Versions(source.formatted("Long", "amount"));
+
+        assertThat(app.upgrade(source.formatted("Receipt", "new Receipt(amount)")))
+                .isNotEmpty();
+    }
+
+    /** Runs a step whose promise has not settled, and returns the one that it saves. */
+    private Act.Await timeOut(Act.Await step) {
+        return Bench.acts(bench.resume(step), Act.Await.class).getFirst();
     }
 
     private Act.Await save(String method) {

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedAsWiderTypeTest {
     record Report(Collection<Integer> waiting) {}
@@ -35,6 +36,18 @@ class SharedAsWiderTypeTest {
         }
     }
 
+    static final class ReportFirst extends Durable<Void> implements Line {
+        private Report report = new Report(List.of());
+        private final Deque<Integer> queue = new ArrayDeque<>();
+
+        @Override
+        public Promise<String> join(int number) {
+            report = new Report(queue);
+            queue.add(number);
+            return Promise.of(report.waiting().toString());
+        }
+    }
+
     @Test
     void aQueueCanAlsoBeHeldAsACollection() {
         Client client = World.plan().regions("east").start().client("east");
@@ -42,5 +55,14 @@ class SharedAsWiderTypeTest {
 
         assertThat(client.await(line.join(1))).isEqualTo("[1]");
         assertThat(client.await(line.join(2))).isEqualTo("[1, 2]");
+    }
+
+    @Test
+    @ExpectedToFail("the first place is read as a list before the second's type is known, so the turn fails")
+    void evenIfTheWiderFieldComesFirst() {
+        Client client = World.plan().regions("east").start().client("east");
+        Line line = client.create("line", Line.class, Blueprint.of(ReportFirst.class));
+
+        assertThat(client.await(line.join(1))).isEqualTo("[1]");
     }
 }
