@@ -117,14 +117,25 @@ public final class LostFrames {
                 : copies;
     }
 
-    /** An answer that is an object would say that the calls ahead of the watch have been sent on. */
+    /**
+     * An answer that is an object would say that the calls ahead of the watch have been sent on. But the watch may be the only
+     * search for a cycle, so it goes on as one that wants no answer.
+     */
     private @Nullable Frame strand(Frame.Watch watch) {
         Place place = places.edit(watch.target());
         if (place != null && place.value != null) {
             return watch;
         }
         fail(watch.watcher());
-        return place != null && watch.holds() ? new Frame.Count(watch.target(), 1) : null;
+        if (place == null) {
+            return null;
+        }
+        return watch.holds()
+                ? new Frame.Count(watch.target(), 1)
+                : new Frame.Watch(
+                        watch.target(),
+                        false,
+                        Watcher.PROBE.through(watch.watcher().via()));
     }
 
     private static Frame sever(Frame.Close close) {
