@@ -11,7 +11,7 @@ A value of the right kind that this version cannot read, such as a new constant,
 A promise's value does not say who resolved it. So a caller's number that is too large looks just like the answer of a version that has widened that type, and the class path keeps no list of versions to rule that out.
 Failing the step would lose the rest of work that has taken effect, and parking loses nothing, so that stays open.
 
-**Cost.** Reading a result with a newer constant from *another* program now fails the step, where it waited for an upgrade.
+**Cost.** Some results of another version [fail their step](bug-results-that-stay-misjudged.md), where they waited for an upgrade.
 
 **Test.** `WrongPromiseTest`.
 

@@ -111,13 +111,16 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](bug-long-ring-of-neighbours.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](bug-rollback-lost-forms-orders-sharing.md)
 - [A sent record, a wrapped sorted map, inner views and a bounded map came back different](bug-values-that-changed.md)
+- [A session that was used just after a merge could stop the heir for good](bug-stale-alarm-after-a-merge.md)
 - [A settled promise of an optional reference came back as failed](bug-settled-optional-reference.md)
 - [A slowed object took no call again after one of its steps had been parked](bug-slowed-object-never-left-its-stall.md)
 - [A small packet or value filled a node's heap](bug-small-input-fills-the-heap.md)
 - [A stage that had completed could not be passed inside `together`](bug-stage-in-a-block-is-released.md)
 - [A stalled disk let a new kernel start while its absent founder had a vote](bug-slow-founder-opened-the-window.md)
 - [A statement of a constructor with no parameters ran before a migration](bug-constructor-with-no-parameters.md)
+- [A step that got another program's new constant was used up](bug-another-programs-new-constant.md)
 - [A step that touched many saved values ran each leader out of heap](bug-steps-that-touch-many-values.md)
+- [A step that waited again after an upgrade failed on an older result](bug-step-that-waited-again.md)
 - [A surviving vat answered `Abandoned`](bug-survivor-answers-abandoned.md)
 - [A timer that rang in a retiring kernel crashed its heir](bug-timer-withdrawn-twice-after-a-merge.md)
 - [A turn failed if it held one collection as two types](bug-shared-as-a-wider-type.md)
@@ -138,6 +141,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A wrapper hid a collection's order, bound and sharing](bug-wrappers-hid-rules.md)
 - [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)
 - [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](bug-forwarded-call-said-to-have-run.md)
+- [After `abandon`, a cycle of promises could stay in the tables for good](bug-stranded-watch-left-a-cycle.md)
 - [After `abandon`, a drain waited for a kernel that could not be retired](bug-drain-chose-a-kernel-that-cannot-retire.md)
 - [After `override map`, the audit log lacked changes that were in force](bug-changes-outlived-their-entries.md)
 - [After a long outage, a cluster that carried its load never caught up](bug-no-recovery-after-a-long-outage.md)
@@ -225,6 +229,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Saved calls behind a repeat waited for the next process](bug-stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](bug-long-steps-of-moves-and-merges.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
+- [Some results of another version are still misjudged](bug-results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](bug-views-that-look-like-owners.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
 - [The check for views could empty a static collection, and still missed some](bug-check-for-views-emptied-a-constant.md)

@@ -6,7 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Upgrades | A step that is saved after an upgrade fails, and is not parked, if it reads an older promise whose value no longer fits. On the class path, a migration can leave a field zero that only the constructor sets. |
+| Upgrades | On the class path, a migration can leave a field zero that only the constructor sets. |
 | Counts | During a move, `status` can count failures twice, or miss parked turns that are on a link. |
 | Audit log | After `override map`, a change older than the last 32 entries can lack its own. |
 

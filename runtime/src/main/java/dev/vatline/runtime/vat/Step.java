@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * it, so that the failure of a step that nobody waits for is reported as unobserved.
  *
  * <p>Its message is a call's message and a last byte of flags. They say whether the last reference is the result's
- * resolver, and whether the four bytes before them are the {@linkplain TurnScope#soleVersion version} that saved it.
+ * resolver, whether the four bytes before them are the {@linkplain TurnScope#soleVersion version} that saved it, and whether
+ * it is given the result of a call that its own vat made.
  */
 final class Step implements NameHandle, InvocationHandler {
     /** Makes the act that says what the step waits for. */
@@ -33,6 +34,7 @@ final class Step implements NameHandle, InvocationHandler {
 
     private static final int HAS_RESOLVER = 1;
     private static final int HAS_VERSION = 2;
+    private static final int HAS_OWN_RESULT = 4;
 
     private final TurnScope scope;
     private final LiveObject owner;
@@ -72,6 +74,10 @@ final class Step implements NameHandle, InvocationHandler {
         return has(bytes, HAS_VERSION)
                 ? OptionalInt.of(ByteBuffer.wrap(bytes).getInt(bytes.length - 1 - Integer.BYTES))
                 : OptionalInt.empty();
+    }
+
+    static boolean hasOwnResult(Value message) {
+        return has(message.bytes(), HAS_OWN_RESULT);
     }
 
     private static boolean has(byte[] message, int flag) {
@@ -134,6 +140,9 @@ final class Step implements NameHandle, InvocationHandler {
         if (version.isPresent()) {
             ByteBuffer.wrap(bytes).putInt(length, version.getAsInt());
             bytes[bytes.length - 1] |= HAS_VERSION;
+            if (scope.mentionsOwnResult(call)) {
+                bytes[bytes.length - 1] |= HAS_OWN_RESULT;
+            }
         }
         long[] names = call.references();
         if (resolver != Names.NONE) {

@@ -62,6 +62,7 @@ public final class TurnScope implements Scope {
     private boolean isSortedInEveryVersion;
     private OptionalInt version = OptionalInt.empty();
     private @Nullable NameIndex givenPromises;
+    private @Nullable NameIndex ownResults;
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -90,6 +91,24 @@ public final class TurnScope implements Scope {
         return doubtful.isPresent() || (isStepOfOtherVersion() && passesOnAPromise(call))
                 ? OptionalInt.empty()
                 : version;
+    }
+
+    /** Whether a step's call has the result of a call that this vat made. The turn must have made all of its calls. */
+    boolean mentionsOwnResult(Value call) {
+        if (ownResults == null) {
+            ownResults = new NameIndex();
+            for (Act act : acts) {
+                if (act instanceof Act.Send send && send.result() != Names.NONE) {
+                    ownResults.add(send.result());
+                }
+            }
+        }
+        return Arrays.stream(call.references()).anyMatch(ownResults::contains)
+                || (isStepWithOwnResult() && passesOnAPromise(call));
+    }
+
+    private boolean isStepWithOwnResult() {
+        return delivery.isContinuation() && Step.hasOwnResult(delivery.message());
     }
 
     private boolean isStepOfOtherVersion() {
@@ -210,7 +229,7 @@ public final class TurnScope implements Scope {
 
     /**
      * Whoever resolves a promise chooses its value, and must not be able to park the object that waits for it. So a value that
-     * does not fit is a failure, unless another version of this program may have meant it.
+     * does not fit is a failure, unless another version may have meant it: of this program, or of one that it called.
      */
     @Override
     public RuntimeException unreadable(RuntimeException error) {
@@ -218,9 +237,10 @@ public final class TurnScope implements Scope {
             return error;
         }
         boolean isOnClassPath = delivery.program().isEmpty() && doubtful.isEmpty();
+        boolean isOfTheRightKind = bad.kind() == ValueException.Kind.WRONG_TYPE;
         boolean mayBeOfOtherVersion = isOnClassPath
-                ? bad.kind() == ValueException.Kind.WRONG_TYPE
-                : doubtful.isPresent() || isStepOfOtherVersion();
+                ? isOfTheRightKind
+                : doubtful.isPresent() || isStepOfOtherVersion() || (isOfTheRightKind && isStepWithOwnResult());
         if (mayBeOfOtherVersion) {
             return error;
         }

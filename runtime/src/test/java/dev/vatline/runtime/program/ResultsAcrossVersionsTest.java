@@ -23,16 +23,21 @@ class ResultsAcrossVersionsTest {
     private static final String SOURCE = """
             record Money(BigDecimal amount) { Money { %s } }
             enum State { BOOKED }
+            interface Payee extends Remote { Promise<State> deposit(); }
             interface I extends Remote {
+              void pay(Payee payee);
               void await(Promise<Long> paid); void price(Promise<Money> price); void book(Promise<State> state);
               void poll(Promise<Long> paid); void renew(Promise<Long> paid); void keep(Promise<Long> paid);
             }
             interface S {
+              void paid(Promise<State> state);
               void settle(Promise<Long> paid); void note(Promise<Money> price); void booked(Promise<State> state);
               void check(Promise<Long> paid); void replace(Promise<Long> paid); void checkKept();
             }
             class A extends Durable<S> implements I, S {
               long total; Money last; State state; Promise<Long> kept;
+              public void pay(Payee payee) { paid(payee.deposit()); }
+              public void paid(Promise<State> p) { if (p.isSettled()) booked(p); else within(Duration.ofSeconds(1), p).paid(p); }
               public void book(Promise<State> state) { after(state).booked(state); }
               public void booked(Promise<State> booked) { state = booked.get(); }
               public void poll(Promise<Long> paid) { within(Duration.ofSeconds(1), paid).check(paid); }
@@ -130,7 +135,21 @@ class ResultsAcrossVersionsTest {
     }
 
     @Test
-    @ExpectedToFail("it cannot be told from a caller's wrong value, which must not park the object")
+    void soIsOneWhoseOwnCallGivesAConstantThatAnotherProgramHasGained() {
+        assertThat(resume(save("pay"), "BOOKED_LATE").isParked()).isTrue();
+        assertThat(resume(timeOut(save("pay")), "BOOKED_LATE").isParked()).isTrue();
+    }
+
+    @Test
+    void butNotIfItGivesAnotherKindOfThing() {
+        Turn turn = resume(save("pay"), 1.5);
+
+        assertThat(turn.isParked()).isFalse();
+        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
+    }
+
+    @Test
+    @ExpectedToFail("in a promise that it was passed, that cannot be told from a caller's wrong value")
     void soIsOneThatMeetsAConstantThatAnotherProgramHasGained() {
         assertThat(resume(save("book"), "BOOKED_LATE").isParked()).isTrue();
     }
