@@ -143,6 +143,11 @@ final class HistoryCheck {
         overriddenTerm = ofTerm;
     }
 
+    /** Whether an override is under way here, or this leader's term shows that there has been one. */
+    boolean isOverridden() {
+        return overriddenTicks > 0 || Replica.isOverrideBetween(0, term);
+    }
+
     /** Once a second. */
     void tick() {
         overriddenTicks = Math.max(0, overriddenTicks - 1);

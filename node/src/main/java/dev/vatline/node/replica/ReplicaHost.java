@@ -374,6 +374,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
     }
 
+    /** Once a restored kernel has run here, an override gives up its disks like any other's. */
+    private boolean awaitsRestore(Leadership granted) {
+        boolean isGivenUp = leaders.pasts().hasBegun(group) && history.isOverridden();
+        return group < node.charter().restoredKernels() && Restored.isBlank(granted.rows()) && !isGivenUp;
+    }
+
     private void serveIfSound() {
         Leadership granted = leadership;
         if (granted == null) {
@@ -381,7 +387,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
         problem = leaders.lostHistories().reason(group);
         try {
-            if (group < node.charter().restoredKernels() && Restored.isBlank(granted.rows())) {
+            if (awaitsRestore(granted)) {
                 problem =
                         "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
             } else if (group != Charter.KEEPERS && problem.isEmpty()) {

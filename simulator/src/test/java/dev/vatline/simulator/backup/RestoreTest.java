@@ -150,6 +150,44 @@ class RestoreTest {
     }
 
     @Test
+    void anOverrideLetsThatOneGoOn() {
+        World restored = plan().restoring(Backups.take(world, folder)).start();
+        restored.run(Duration.ofSeconds(10));
+        restored.nodesIn("west").forEach(SimulatedNode::destroy);
+        restored.heal();
+        restored.run(Duration.ofSeconds(10));
+
+        assertThat(overrideTheWest(restored).problems()).isEmpty();
+
+        Client client = restored.client("east");
+        int kernel = restored.map().kernelsLostWith("west").getFirst();
+        Ids ids = client.create("mint", Ids.class, Blueprint.of(Mint.class).onKernel(kernel));
+        assertThat(client.await(ids.next())).isNotEqualTo(client.await(ids.next()));
+    }
+
+    @Test
+    void butNotOneThatWasNeverRestored() {
+        Restore backup = Backups.take(world, folder);
+        World restored = plan().restoring(backup).start();
+        Charter founding = restored.node("east-0").charter();
+        restored.nodes().forEach(SimulatedNode::destroy);
+        restored.nodesIn("east").forEach(node -> backup.fill(node.disk().storage(), founding, node.name(), 1, _ -> {}));
+        restored.heal();
+        restored.run(Duration.ofSeconds(10));
+
+        assertThat(overrideTheWest(restored).problems()).anyMatch(problem -> problem.contains("run `vatline restore`"));
+    }
+
+    private static Health overrideTheWest(World restored) {
+        for (int kernel : restored.map().kernelsLostWith("west")) {
+            restored.await(restored.operator("east").ask(new AdminRequest.OverrideGate(kernel)));
+        }
+        restored.run(Duration.ofSeconds(20));
+        return new Health(
+                (AdminReply.Reports) restored.await(restored.operator("east").ask(new AdminRequest.Status())));
+    }
+
+    @Test
     @ExpectedToFail("nothing that a restore reads knows of what came after its backup")
     void aTokenThatWasRevokedAfterTheBackupStaysRevoked() {
         Restore backup = Backups.take(world, folder);
