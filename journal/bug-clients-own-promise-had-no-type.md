@@ -6,7 +6,7 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cause.** Java erases the type argument of `newPromise()` and `promise(stage)`, so the value was read as `Object`.
 
-**Fix.** The promise learns its type from its resolver: from the parameter that declares it, at any depth, or from the promise that it is forwarded to. If the client resolves it with a value that is not plain data, it gets that same object back.
+**Fix.** The promise learns its type from its resolver: from the parameter that declares it, at any depth, or from the promise that it is forwarded to. If the client resolves it with a value that is not plain data, it gets a copy of that object back.
 A class token would have needed a change to every program, and cannot say `List<Integer>`.
 
 That leaves a resolver that goes out with no declared type: in a blueprint's arguments, as a method's result, or inside another promise's value. The client does not have the constructor, so there the value is still plain data.

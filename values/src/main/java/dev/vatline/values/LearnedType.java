@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * resolver: from the parameter that it is passed as, or from the value that it is given.
  */
 final class LearnedType {
-    /** A value that plain data would not bring back, and what it was sent as. */
+    /** A copy of a value that plain data would not bring back, and what it was sent as. */
     private record Given(Object value, Outcome sent) {}
 
     private volatile Shape shape = Scalar.ANY;
@@ -65,11 +66,20 @@ final class LearnedType {
             case NamedPromise<?> other -> other.passTypeTo(this);
             case Proxy proxy
             when Proxy.getInvocationHandler(proxy) instanceof NamedPromise<?> other -> other.passTypeTo(this);
-            default -> given = given != null || isPlain(value) ? given : new Given(value, sent);
+            default -> given = given != null || isPlain(value) ? given : keep(value, sent);
         }
     }
 
-    /** The value that this client gave, if the promise settled to it and no declared type says how to read a copy. */
+    /** Null if a record's constructor refuses its own components. The decision still counts. */
+    private static @Nullable Given keep(Object value, Outcome sent) {
+        try {
+            return new Given(Objects.requireNonNull(Copies.of(value)), sent);
+        } catch (RuntimeException _) {
+            return null;
+        }
+    }
+
+    /** A copy of the value that this client gave, if the promise settled to it and no declared type says how to read a copy. */
     @Nullable
     Object givenAs(@Nullable Outcome outcome, Scope scope) {
         Given own = given;
@@ -79,12 +89,18 @@ final class LearnedType {
         boolean isIt = switch (outcome) {
             case Outcome.Data data ->
                 own.sent instanceof Outcome.Data sent
-                        && Arrays.equals(sent.value().bytes(), data.value().bytes());
+                        && Arrays.equals(sent.value().bytes(), data.value().bytes())
+                        && Arrays.equals(sent.references(), namesOfHandles(data.references(), scope));
             case Outcome.Reference(long name) ->
                 scope.isExportedAs(own.value, scope.handle(name).name());
             case null, default -> false;
         };
-        return isIt ? own.value : null;
+        return isIt ? Copies.of(own.value) : null;
+    }
+
+    /** What is sent has the names of its handles, and what comes back has the kernel's. */
+    private static long[] namesOfHandles(long[] names, Scope scope) {
+        return Arrays.stream(names).map(name -> scope.handle(name).name()).toArray();
     }
 
     private static boolean isPlain(Object value) {

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
@@ -9,8 +10,14 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.client.Client;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,6 +27,10 @@ class OwnPromiseTypesTest extends ClientTestBase {
     record Receipt(int cents) {}
 
     record Order(List<Resolver<Receipt>> receipts, Optional<Resolver<Teller>> teller) {}
+
+    record Batch(List<Integer> numbers, SortedSet<String> tags) {}
+
+    record Parties(List<Desk> desks, Promise<Integer> count, Desk.Listener listener) {}
 
     interface Teller extends Remote {
         Promise<Void> days(Resolver<List<Integer>> days);
@@ -94,6 +105,52 @@ class OwnPromiseTypesTest extends ClientTestBase {
         number.resolver().resolve(2);
 
         assertThat(client.await(number.promise())).isOne();
+    }
+
+    @Test
+    void aChangeToWhatWasGivenOrReadDoesNotShow() {
+        Deferred<Map<String, Batch>> deferred = client.newPromise();
+        List<Integer> numbers = new ArrayList<>(List.of(1, 2));
+        Map<String, Batch> buffer = new HashMap<>(Map.of("a", new Batch(numbers, new TreeSet<>(Set.of("x")))));
+        Map<String, Batch> sent = Map.of("a", new Batch(List.of(1, 2), new TreeSet<>(Set.of("x"))));
+
+        deferred.resolver().resolve(buffer);
+        numbers.add(3);
+        buffer.clear();
+
+        Map<String, Batch> read = client.await(deferred.promise());
+        assertThat(read).isEqualTo(sent);
+        read.values().forEach(batch -> batch.tags().clear());
+        assertThat(deferred.promise().get()).isEqualTo(sent);
+    }
+
+    @Test
+    void referencesInsideWhatWasGivenKeepTheirTypes() {
+        Deferred<Parties> deferred = client.newPromise();
+        Desk desk = desk(client, "desk", WEST);
+        Promise<Integer> settled = desk.note(1);
+        client.await(settled);
+        Desk.Listener listener = Promise::of;
+        var parties = new Parties(List.of(desk, desk.another()), settled, listener);
+
+        deferred.resolver().resolve(parties);
+
+        assertThat(client.await(deferred.promise())).isEqualTo(parties);
+    }
+
+    @Test
+    void aDecisionInABlockThatThrewIsNotRead() {
+        Deferred<List<Remote>> deferred = client.newPromise();
+        Desk desk = desk(client, "desk", WEST);
+
+        assertThatThrownBy(() -> client.together(() -> {
+                    deferred.resolver().resolve(List.of(teller));
+                    throw new IllegalStateException("not sent");
+                }))
+                .hasMessage("not sent");
+        deferred.resolver().resolve(List.of(desk));
+
+        assertThat(client.await(deferred.promise())).isEqualTo(List.of(desk));
     }
 
     @Test
