@@ -1,6 +1,7 @@
 package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
@@ -24,9 +25,11 @@ import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key lasts for as long as its call is unanswered, and then for its whole lifetime. */
 class KeyLifetimeTest {
@@ -160,11 +163,7 @@ class KeyLifetimeTest {
 
     @Test
     void aNarrowerTokenIsNotToldThatItsHoldersEarlierAttemptDidNotRun() {
-        Grant narrow = new Grant(Founding.ADMIN, false, List.of("other"));
-        world.await(world.operator("east")
-                .ask(new AdminRequest.Amend(
-                        new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
-        world.run(Duration.ofSeconds(1));
+        issueNarrowToken(Founding.ADMIN);
         send(true);
         Client later = world.clientProcess("later", "east", options -> options.withToken("secret"))
                 .client();
@@ -176,6 +175,35 @@ class KeyLifetimeTest {
                         () -> later.await(later.frontDesk().callOnce(key, "same", "desk", chain)),
                         Failure.Certainty.THREW,
                         type));
+    }
+
+    @Test
+    void aNarrowerTokenOfAnotherHolderGetsNoReferenceFromAKey() {
+        assertThatThrownBy(repeatWithNarrowToken("other")).hasMessageContaining("NotAllowed");
+    }
+
+    @Test
+    @ExpectedToFail("a session's keys answer every token of its holder")
+    void norDoesOneOfTheSameHolder() {
+        assertThatThrownBy(repeatWithNarrowToken(Founding.ADMIN)).hasMessageContaining("Allowed");
+    }
+
+    private ThrowingCallable repeatWithNarrowToken(String holder) {
+        issueNarrowToken(holder);
+        client.await(client.once("login", () -> client.lookup("desk", Desk.class)));
+        Client later = world.clientProcess(
+                        "later", "east", options -> options.withToken("secret").named("teller"))
+                .client();
+        return () -> later.await(
+                later.once("login", () -> later.lookup("desk", Desk.class)).note(1));
+    }
+
+    private void issueNarrowToken(String holder) {
+        Grant narrow = new Grant(holder, false, List.of("other"));
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(
+                        new Amendment.Issue(new Token("narrow", Tokens.digest("secret"), narrow)))));
+        world.run(Duration.ofSeconds(1));
     }
 
     private void send(boolean isHttp) {
