@@ -48,10 +48,43 @@ test("so does one that it waited for, but gave up before it came", async (t) => 
   await play.add(2);
   reject?.(new RangeError("too late"));
 
-  /** @type {{id: string, type: string} | undefined} */
+  /** @type {{id: string} | undefined} */
   let listed;
   await until(() => {
-    listed = JSON.parse(failures("--json", "--type", "RangeError")).failures[0];
+    /** @type {{id: string, message: string}[]} */
+    const all = JSON.parse(failures("--json", "--type", "RangeError")).failures;
+    listed = all.find((each) => each.message === "too late");
+    return listed !== undefined;
+  });
+  failures("--dismiss", String(listed?.id));
+});
+
+test("also if its call was still waiting for an argument", async (t) => {
+  const vats = session(t);
+  const play = await vats.lookup("play-0").fresh();
+  const other = await vats.lookup("play-1").fresh();
+  /** @type {((value: number) => void) | undefined} */
+  let resolve;
+  class Slow extends RpcTarget {
+    add() {
+      return new Promise((give) => {
+        resolve = give;
+      });
+    }
+  }
+  play.add(other.tell(new Slow(), 1));
+  const result = play.refuse("given up while it waited");
+  await Promise.race([result, until(() => resolve !== undefined)]);
+  result[Symbol.dispose]();
+  await other.add(2);
+  resolve?.(1);
+
+  /** @type {{id: string} | undefined} */
+  let listed;
+  await until(() => {
+    /** @type {{id: string, message: string}[]} */
+    const all = JSON.parse(failures("--json")).failures;
+    listed = all.find((each) => each.message === "given up while it waited");
     return listed !== undefined;
   });
   failures("--dismiss", String(listed?.id));

@@ -163,6 +163,11 @@ class ClientIT {
                         pending.count(),
                         result -> assertThatThrownBy(() -> client.await(result, Duration.ofMillis(1)))
                                 .hasMessageContaining("Timeout")),
+                handleAfter(pending.count(), result -> {
+                    Thread.currentThread().interrupt();
+                    assertThatThrownBy(() -> client.await(result)).isInstanceOf(RuntimeException.class);
+                    assertThat(Thread.interrupted()).isTrue();
+                }),
                 handleAfter(pending.count(), result -> client.future(result).cancel(false)));
         Promise<Long> twice = pending.count();
         CompletableFuture<Long> wanted = client.future(twice);

@@ -62,6 +62,7 @@ final class Binder {
             return false;
         }
         if (draft.valueBytes() > mostValueBytes) {
+            markUnseen(draft);
             refuse(draft, ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes));
             intake.finished(draft.sizeBytes());
             return true;
@@ -74,6 +75,17 @@ final class Binder {
         }
         missing.clear();
         return bound;
+    }
+
+    /** As if it had been sent, so that the operator hears of its refusal if the program does not look. */
+    private static void markUnseen(Draft draft) {
+        for (Draft.Step step : draft.steps) {
+            if (step instanceof Draft.Call call
+                    && call.result() != null
+                    && !call.result().isUnkept()) {
+                call.result().claim.look = Held.Look.UNSEEN;
+            }
+        }
     }
 
     /** Has the operator told of each refused call whose result was ignored, by a one-way call that fails in the same way. */

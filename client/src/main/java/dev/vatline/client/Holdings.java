@@ -131,6 +131,9 @@ final class Holdings {
     void noteRefused(Held result, Outcome.Failure failure) {
         if (result.claim.look == Held.Look.UNSEEN) {
             refused.put(result.claim, failure);
+        } else if (result.claim.look == Held.Look.ABANDONED) {
+            // It was let go before the refusal came.
+            ignoredRefusals.add(failure);
         }
     }
 

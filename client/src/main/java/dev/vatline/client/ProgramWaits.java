@@ -31,22 +31,27 @@ final class ProgramWaits {
     <T extends @Nullable Object> T await(Promise<T> promise, @Nullable Duration timeout) {
         refuseInBlock("await");
         CompletableFuture<Void> settled = whenSettled(promise);
-        if (timeout == null || settled.isDone()) {
-            waitFor(promise, settled);
-            return promise.get();
+        try {
+            waitFor(promise, timeout == null || settled.isDone() ? settled : within(timeout, settled));
+        } finally {
+            if (!settled.isDone()) {
+                stopWaiting(promise);
+            }
         }
+        if (timeout != null && !promise.isSettled()) {
+            throw Outcomes.toFailure(
+                    ClientFailures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
+        }
+        return promise.get();
+    }
+
+    private CompletableFuture<Void> within(Duration timeout, CompletableFuture<Void> settled) {
         CompletableFuture<Void> either = settled.copy();
         session.onLoop(() -> {
             var timer = environment.loop().schedule(nanos(timeout), () -> either.complete(null));
             var _ = either.thenRun(() -> session.onLoop(timer::cancel));
         });
-        waitFor(promise, either);
-        if (!promise.isSettled()) {
-            stopWaiting(promise);
-            throw Outcomes.toFailure(
-                    ClientFailures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
-        }
-        return promise.get();
+        return either;
     }
 
     <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {

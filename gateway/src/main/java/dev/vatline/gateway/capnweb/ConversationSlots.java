@@ -96,10 +96,15 @@ final class ConversationSlots {
     void dispose(long id) {
         Slot slot = find(id);
         release(id);
-        if (slot != null
-                && isPulled(slot)
-                && slot.uses == 1
-                && slot.state instanceof Slot.Holding(NameHandle handle)
+        if (slot == null || !isPulled(slot) || slot.uses != 1) {
+            return;
+        }
+        if (slot.state instanceof Slot.Undecided) {
+            // Its call still waits here, and goes on as one whose result was never asked for.
+            slot.isUnseen = true;
+            shown(slot);
+            slot.takeWaiting().forEach(loop::execute);
+        } else if (slot.state instanceof Slot.Holding(NameHandle handle)
                 && Names.isPromise(handle.name())
                 && relay.peek(handle) == null) {
             shown(slot);

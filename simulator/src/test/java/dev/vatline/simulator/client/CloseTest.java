@@ -163,7 +163,7 @@ class CloseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"release, 1", "close, 1", "look, 0"})
+    @CsvSource({"release, 1", "release at once, 1", "close, 1", "look, 0"})
     void aRefusedCallIsListedIfItsResultIsIgnored(String then, int listed) {
         Client client = world.client("east");
         NameHandle desk = References.handleOf(ClientTestBase.desk(client, "desk", 1));
@@ -175,6 +175,7 @@ class CloseTest {
                 world.settle();
                 client.release(result);
             }
+            case "release at once" -> client.release(result);
             case "look" -> {
                 assertThatThrownBy(() -> client.await(result)).isInstanceOf(Failure.class);
                 client.close();
