@@ -22,6 +22,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A client hung for good when one call passed very many settled results](bug-many-results-hung-a-client.md)
 - [A client read its own promise as plain data](bug-clients-own-promise-had-no-type.md)
 - [A client's one-way call could be refused without a trace](bug-refused-one-way-call-unlisted.md)
+- [A client's own promise showed later changes to its value](bug-own-promise-shared-its-value.md)
 - [A client's trace depth stopped a link](bug-trace-depth-stops-a-link.md)
 - [A confirmed call was dropped as a repeat, after two old disks beside a replica that lagged](bug-lagging-leader-dropped-calls.md)
 - [A constructor's statements ran on old objects, out of order](bug-constructor-statements-ran.md)
@@ -81,6 +82,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
 - [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
+- [A narrower token gets its holder's earlier references by repeating a key](bug-narrower-token-repeats-a-key.md)
 - [A neighbour kept the effects of a batch that an abandoned kernel had taken back](bug-taken-back-batch-of-an-abandoned-kernel.md)
 - [A network test failed on a busy machine](bug-network-test-raced-its-handshakes.md)
 - [A new cluster asked for an override when its only joined founder was damaged](bug-damaged-founder-looked-old.md)
@@ -97,6 +99,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A record that replaced one in the same form was not converted](bug-replaced-record-not-converted.md)
 - [A reference exported under a narrow interface gave the whole object](bug-narrow-export-gave-whole-object.md)
 - [A refused call vanished if its result was ignored](bug-ignored-refusal-vanished.md)
+- [A refused call vanished if its result was let go at once](bug-refusal-after-a-release.md)
 - [A region that was lost during `placement spread` could not be abandoned](bug-loss-while-spreading.md)
 - [A region with two of the map's replicas could not be drained](bug-region-with-two-keepers-never-drained.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](bug-restores-took-the-past-for-their-own.md)
@@ -193,6 +196,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](bug-passed-result-overtook-its-field.md)
 - [Ids came again after an override](bug-ids-repeated-after-an-override.md)
+- [In a restored cluster, a kernel that lost its disks could not be overridden](bug-override-in-a-restored-cluster.md)
 - [In two regions, one dead node stopped the map](bug-map-in-two-regions-stopped.md)
 - [In two regions, the map could lose confirmed changes, and waited after a cut](bug-map-in-two-regions-waits-after-a-cut.md)
 - [JavaScript's `resolve` was answered before it was saved](bug-javascript-decision-unsaved.md)

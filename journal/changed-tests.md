@@ -404,3 +404,8 @@ Each was read by a model that did not write it.
 | `BlobsTest.manyEqualArrays*` | Equal arrays may now share a blob | The same size and limit |
 | The audit's check of logs | With twins, it allows the line that twins must log | Only in that setting |
 | `HeapBlameTest.aTurnThatKeeps*` | Its turn has no budget. The watchdog once stopped it for filling the heap, rightly, before the test had measured it | The same heap and assertions |
+| `WrongPromiseTest.aStepThatAsks*` | `succeeded()` no longer reads the value, so the step now fails in `get()` | As strict: nothing may be parked |
+| `SavedValuesTest`: `sharedAsTwoTypes` | Its pair of types is now shared, so it uses a pair that cannot be | As strict |
+| `TokenCommandTest` | It goes through the command's own catch | The same assertions |
+| `FeedOfPromisesTest` | A control and a test that was expected to fail became one test, which also checks every text | Stricter |
+| `WrongFolderTest.aMoveThatCannotGoBack*`, `RegistryTest`'s helper | Their set-ups moved or gained a step | The same assertions |

@@ -8,6 +8,9 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 |---|---|
 | Upgrades | On the class path, a migration can leave a field zero that only the constructor sets. |
 | Counts | During a move, `status` can count failures twice, or miss parked turns that are on a link. |
+| Incidents | A retry that races another operator's dismissal can say "Retried 1" though the call never runs. The audit log says which happened. |
+| Null promises | A `Promise<Void>` that JavaScript gets as null and sends back reaches the vat as a null `Promise`. This was seen on real nodes. |
+| Moves | A move's frames may still be leaving the target's gate when their source is abandoned, and meet a half-dropped copy. |
 | Audit log | After `override map`, a change older than the last 32 entries can lack its own. |
 
 ## Security
@@ -27,6 +30,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Labels | Each restart that passes an object before it publishes it leaves a label. |
 | Long steps | Seams and answers that come after a moving vat has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
-| JavaScript | A result that was asked for and then disposed of is kept until it settles if its call had not left the gateway, or only a part of it was asked for. |
+| JavaScript | If only a field of a result was awaited and then given up, the result is kept until it settles, and its failure is not listed. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. |
