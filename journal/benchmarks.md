@@ -126,3 +126,15 @@ second while it recovers, over those before.
 
 `taskset -c 0-3 ./vatline bench calls` on an otherwise idle AMD EPYC, in three alternating runs, gave 175, 196 and 168 thousand calls a second before, and 182, 161 and 168 thousand after.
 The runs differ more than the builds do, so a cost of up to a tenth would not show.
+
+## What all the fixes since cedfcb98 cost
+
+The same command, in alternating runs, in thousands of calls a second. Its machine was idle, but its host was not, and the first two series show that.
+
+| Before | After, at 4f5e5211 |
+|---|---|
+| cedfcb98: 193, 135, 233 | 114, 106, 116 |
+| 05554c2b: 108, 139, 207, 177 | 121, 158, 186, 181 |
+| cedfcb98: 194, 240, 199, 216 | 172, 184, 181, 157 |
+
+The last series was the quietest, and its median is 15% lower than the release's. The first one's is 41% lower. The fixes since 05554c2b show no cost of their own.

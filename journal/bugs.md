@@ -140,6 +140,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A vat that moved twice during one command was not listed](bug-vat-that-moved-twice-was-not-listed.md)
 - [A vat went back to the old version when it moved](bug-move-undid-upgrade.md)
 - [A vat's name led to the wrong object](bug-wrong-first-object.md)
+- [A wait for a process that had ended could last for ever](bug-waited-for-a-reused-process-id.md)
 - [A watcher stayed for each result that was let go early](bug-watchers-of-results-let-go.md)
 - [A wrapper hid a collection's order, bound and sharing](bug-wrappers-hid-rules.md)
 - [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)

@@ -135,6 +135,15 @@ class ArchitectureTest {
     }
 
     @Test
+    void nothingWaitsForAChildProcessByItsId() {
+        noClasses()
+                .should()
+                .callMethod(Process.class, "onExit")
+                .because("the id of one that has ended may belong to another by now")
+                .check(PRODUCT);
+    }
+
+    @Test
     void eachRuleOfPurityCanFail() {
         JavaClasses impure = new ClassFileImporter().importClasses(Impure.class);
         for (ArchRule rule : purity(Impure.class.getPackageName())) {

@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ final class Brake {
     void release() {
         isReleased = true;
         LockSupport.unpark(pulser);
-        shell.onExit().join();
+        Processes.awaitExit(shell);
     }
 
     private void pulse(ProcessHandle process, long runningNanos) {

@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import dev.vatline.node.NodeMain;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.Processes;
 import dev.vatline.platform.inject.Party;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -163,7 +164,7 @@ public final class LocalNode {
             awaitEnd(trials);
         });
         if (child != null) {
-            child.onExit().join();
+            Processes.awaitExit(child);
         }
         endPauser();
     }
@@ -283,7 +284,7 @@ public final class LocalNode {
 
     private void endPauser() {
         if (pauser != null) {
-            pauser.destroyForcibly().onExit().join();
+            Processes.awaitExit(pauser.destroyForcibly());
             pauser = null;
         }
     }

@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,7 +21,7 @@ final class Tools {
                     new ProcessBuilder(command).redirectErrorStream(true).start();
             process.getOutputStream().close();
             String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-            if (process.onExit().join().exitValue() != 0) {
+            if (Processes.awaitExit(process) != 0) {
                 throw new IllegalStateException(command[0] + " failed: " + output);
             }
             return output;

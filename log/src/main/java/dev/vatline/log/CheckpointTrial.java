@@ -4,6 +4,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.RocksCheckpoints;
+import dev.vatline.platform.Processes;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.File;
 import java.io.IOException;
@@ -75,7 +76,7 @@ public final class CheckpointTrial {
      */
     public void require() {
         String problem = "the data folder " + data + " cannot hold a checkpoint: " + output();
-        int exit = process.onExit().join().exitValue();
+        int exit = Processes.awaitExit(process);
         if (exit == EXIT_DISK_FAILED && !isNew) {
             LoggerFactory.getLogger(CheckpointTrial.class).error("Running, although {}", problem);
         } else if (exit != 0) {

@@ -1,5 +1,6 @@
 package dev.vatline.log;
 
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Assumptions;
@@ -19,7 +20,7 @@ record Volume(Path path) implements AutoCloseable {
 
     private static boolean run(String... command) {
         try {
-            return new ProcessBuilder(command).start().onExit().join().exitValue() == 0;
+            return Processes.awaitExit(new ProcessBuilder(command).start()) == 0;
         } catch (IOException e) {
             return false;
         }

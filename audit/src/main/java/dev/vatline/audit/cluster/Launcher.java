@@ -1,6 +1,7 @@
 package dev.vatline.audit.cluster;
 
 import dev.vatline.audit.check.LogEvidence;
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ public final class Launcher {
         try {
             Process process = builder.start();
             String output = process.inputReader().readAllAsString();
-            return new Reply(process.onExit().join().exitValue(), output);
+            return new Reply(Processes.awaitExit(process), output);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

@@ -1,5 +1,6 @@
 package dev.vatline.audit.cluster;
 
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
@@ -84,7 +85,7 @@ public final class Newcomer {
     public void kill() {
         Process running = process;
         if (running != null) {
-            running.destroyForcibly().onExit().join();
+            Processes.awaitExit(running.destroyForcibly());
         }
     }
 
@@ -94,7 +95,8 @@ public final class Newcomer {
     }
 
     public int awaitExit() {
-        return Waiting.join(Objects.requireNonNull(process).onExit()).exitValue();
+        Process started = Objects.requireNonNull(process);
+        return Waiting.join(Waiting.begin(() -> Processes.awaitExit(started)));
     }
 
     /** Below the ports of local clusters and of outgoing connections, which could take it while its node is down. */

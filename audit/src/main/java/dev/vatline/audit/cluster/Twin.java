@@ -1,5 +1,6 @@
 package dev.vatline.audit.cluster;
 
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -49,7 +50,7 @@ public final class Twin implements AutoCloseable {
     /** A founder that was too slow to answer has lost, and is started again. */
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        Processes.awaitExit(process.destroyForcibly());
         Disk.delete(twin.folder());
         if (original.process().isEmpty()) {
             cluster.control("restart " + original.name());

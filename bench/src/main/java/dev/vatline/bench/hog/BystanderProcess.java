@@ -4,6 +4,7 @@ import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.overload.Bystanders;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.platform.Processes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,7 +75,7 @@ public final class BystanderProcess implements AutoCloseable {
 
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        Processes.awaitExit(process.destroyForcibly());
     }
 
     private List<Latencies> ask() {

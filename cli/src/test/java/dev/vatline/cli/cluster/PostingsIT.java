@@ -7,6 +7,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.platform.Processes;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -39,7 +40,7 @@ class PostingsIT extends OnThreeNodes {
 
     @AfterEach
     void killWriters() {
-        writers.forEach(writer -> writer.destroyForcibly().onExit().join());
+        writers.forEach(writer -> Processes.awaitExit(writer.destroyForcibly()));
     }
 
     @Test
