@@ -2,6 +2,7 @@ package dev.vatline.cli.programs;
 
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
 import java.io.IOException;
@@ -37,18 +38,22 @@ abstract class JarCommand extends Connected {
 
     abstract FrontDesk.Intent intent();
 
+    DeployOptions options() {
+        return DeployOptions.NONE;
+    }
+
     @Override
     final void run(Client client) throws IOException {
         byte[] bytes = read(jar);
         String program =
                 name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
         if (onlyChecks) {
-            await(client, client.frontDesk().check(program, bytes, intent()));
+            await(client, client.frontDesk().checkWith(program, bytes, intent(), options()));
             print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
             return;
         }
-        ProgramInfo info =
-                await(client, client.frontDesk().deploy(program, bytes, intent(), Optional.ofNullable(reach)));
+        ProgramInfo info = await(
+                client, client.frontDesk().deployWith(program, bytes, intent(), Optional.ofNullable(reach), options()));
         print(info, ProgramsCommand.describe(info));
     }
 

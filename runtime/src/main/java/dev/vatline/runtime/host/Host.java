@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
@@ -98,10 +99,11 @@ public interface Host extends FrontDesk {
     Promise<Void> demolish(Remote root);
 
     /** At the program's shard. */
-    Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach);
+    Promise<ProgramInfo> release(
+            String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options);
 
     /** At the program's shard. */
-    Promise<Void> checkRelease(String program, byte[] jar, Intent intent);
+    Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options);
 
     /** At the program's shard. */
     Promise<ProgramInfo> revert(String program, Optional<Integer> version);

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
@@ -100,9 +101,14 @@ interface HostSteps {
 
     Promise<Void> searchVersion(String program, int version, Set<String> lacked);
 
-    Promise<ProgramInfo> releaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach);
+    Promise<ProgramInfo> releaseNow(
+            String program,
+            byte[] jar,
+            FrontDesk.Intent intent,
+            Optional<List<String>> reach,
+            Optional<DeployOptions> options);
 
-    Promise<Void> checkReleaseNow(String program, byte[] jar, FrontDesk.Intent intent);
+    Promise<Void> checkReleaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<DeployOptions> options);
 
     Promise<ProgramInfo> revertNow(String program, Optional<Integer> version);
 

@@ -11,6 +11,7 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
@@ -183,21 +184,32 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     @Override
     public Promise<ProgramInfo> deploy(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
+        return deployWith(program, jar, intent, reach, DeployOptions.NONE);
+    }
+
+    @Override
+    public Promise<ProgramInfo> deployWith(
+            String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options) {
         requireAdministrator("deploy programs");
         Refusals.checkName("program", program);
         String detail = "sha256 " + Jar.digest(jar)
                 + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
-                + reach.map(names -> ", reaching " + names).orElse("");
-        var released = hosts().shardOf(program).release(program, jar, intent, reach);
+                + options.describe() + reach.map(names -> ", reaching " + names).orElse("");
+        var released = hosts().shardOf(program).release(program, jar, intent, reach, Optional.of(options));
         return audited(
                 intent == Intent.DEPLOY ? "deploy" : "upgrade", program, detail, released, HostSteps::auditProgram);
     }
 
     @Override
     public Promise<Void> check(String program, byte[] jar, Intent intent) {
+        return checkWith(program, jar, intent, DeployOptions.NONE);
+    }
+
+    @Override
+    public Promise<Void> checkWith(String program, byte[] jar, Intent intent, DeployOptions options) {
         requireAdministrator("check programs");
         Refusals.checkName("program", program);
-        return hosts().shardOf(program).checkRelease(program, jar, intent);
+        return hosts().shardOf(program).checkRelease(program, jar, intent, Optional.of(options));
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.ArrayList;
@@ -59,8 +60,9 @@ record Registry(
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
 
-    Promise<ProgramInfo> release(String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach) {
-        Optional<Schema> schema = check(name, jar, intent);
+    Promise<ProgramInfo> release(
+            String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach, DeployOptions options) {
+        Optional<Schema> schema = check(name, jar, intent, options);
         String digest = Jar.digest(jar);
         Registration before = programs.get(name);
         List<String> names = List.copyOf(reach.orElse(before == null ? List.of() : before.reach()));
@@ -78,7 +80,7 @@ record Registry(
     }
 
     /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if it runs that jar. */
-    Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent) {
+    Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent, DeployOptions options) {
         String digest = Jar.digest(jar);
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
             var _ = cache.get(digest, () -> jar).requireDeployable();

@@ -11,6 +11,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
@@ -488,24 +489,26 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
-        return whenReady(program, jar, steps -> steps.releaseNow(program, jar, intent, reach));
+    public Promise<ProgramInfo> release(
+            String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
+        return whenReady(program, jar, steps -> steps.releaseNow(program, jar, intent, reach, options));
     }
 
     @Override
-    public Promise<Void> checkRelease(String program, byte[] jar, Intent intent) {
-        return whenReady(program, jar, steps -> steps.checkReleaseNow(program, jar, intent));
+    public Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
+        return whenReady(program, jar, steps -> steps.checkReleaseNow(program, jar, intent, options));
     }
 
     @Override
-    public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent) {
-        registry().check(program, jar, intent);
+    public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
+        registry().check(program, jar, intent, options.orElse(DeployOptions.NONE));
         return Promise.done();
     }
 
     @Override
-    public Promise<ProgramInfo> releaseNow(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
-        return registry().release(program, jar, intent, reach);
+    public Promise<ProgramInfo> releaseNow(
+            String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
+        return registry().release(program, jar, intent, reach, options.orElse(DeployOptions.NONE));
     }
 
     @Override
