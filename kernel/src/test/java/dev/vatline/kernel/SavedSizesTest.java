@@ -89,7 +89,9 @@ class SavedSizesTest {
         byte[] headerKey = {Space.HEADER.code()};
         Decoder header = new Decoder(machine.rows.get(headerKey));
         Encoder shorter = new Encoder();
-        IntStream.range(0, 5 + Space.SAVED_SIZES.code()).forEach(_ -> shorter.number(header.number()));
+        IntStream.range(0, 5).forEach(_ -> shorter.number(header.number()));
+        shorter.list(
+                header.list(Decoder::number).subList(0, Space.SAVED_SIZES.code()), (size, out) -> out.number(size));
         machine.rows.put(headerKey, shorter.finish());
     }
 

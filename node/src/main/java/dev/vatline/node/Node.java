@@ -2,6 +2,7 @@ package dev.vatline.node;
 
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.access.Token;
@@ -389,6 +390,11 @@ public final class Node implements Acceptor {
         @Override
         public LostHistories lostHistories() {
             return lostHistories;
+        }
+
+        @Override
+        public Settings settings() {
+            return tuning.kernel();
         }
 
         @Override

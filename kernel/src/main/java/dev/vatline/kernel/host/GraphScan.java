@@ -20,7 +20,7 @@ import java.util.List;
 /** Reduces one kernel's rows, as they were at a cut, to what a search for cycles needs. No program's data is left in that. */
 public final class GraphScan {
     /** Rows past these are not the kernel's. */
-    private static final int SPACES = Space.values().length;
+    private static final int SPACES = Space.CODES;
 
     private final FrameScan frames;
 

@@ -3,8 +3,9 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Rows;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The storage schema: every kind of row, by the first byte of its key. Two big-endian numbers follow that byte, unless
@@ -154,10 +155,16 @@ public enum Space {
     /** (tab, 0): what a call that is here owes for answers that came after it was sent. */
     TABS(70);
 
-    private static final List<Space> BY_CODE = List.of(values());
+    /** One more than the highest code. The code of a space that has gone is never used again. */
+    public static final int CODES = values()[values().length - 1].code + 1;
 
-    /** One more than the highest code. */
-    static final int CODES = values().length;
+    private static final @Nullable Space[] BY_CODE = new Space[CODES];
+
+    static {
+        for (Space space : values()) {
+            BY_CODE[space.code] = space;
+        }
+    }
 
     private final byte code;
 
@@ -166,7 +173,7 @@ public enum Space {
     }
 
     public static Space of(byte[] key) {
-        return BY_CODE.get(key[0]);
+        return Objects.requireNonNull(BY_CODE[key[0]]);
     }
 
     public byte code() {

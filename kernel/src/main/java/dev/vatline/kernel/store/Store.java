@@ -18,8 +18,8 @@ import java.util.function.IntConsumer;
 
 /** A kernel's rows, its tables over them, and the two counters that never go back: names and time. */
 public final class Store {
-    /** The version of every format in {@link Space}. The first two releases wrote 1, all of whose forms are still read. */
-    public static final int VERSION = 2;
+    /** The version of every format in {@link Space}. Rows in an earlier one must be migrated first. */
+    public static final int VERSION = 4;
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
     private static final int FULL_BATCH_CHANGES = 5_000;
@@ -230,7 +230,8 @@ public final class Store {
                     .number(kernel)
                     .number(nextSerial)
                     .number(timeMillis)
-                    .number(blobs.last);
+                    .number(blobs.last)
+                    .number(sizes.length);
             for (long size : sizes) {
                 encoder.number(size);
             }
@@ -255,7 +256,7 @@ public final class Store {
 
     private void readHeader(Decoder in) {
         long version = in.number();
-        if (version < 1 || version > VERSION) {
+        if (version != VERSION) {
             throw new IllegalStateException(
                     "kernel " + kernel + " is stored in format " + version + ", and this release reads " + VERSION);
         }
@@ -268,6 +269,7 @@ public final class Store {
         foundMillis = timeMillis;
         blobs.last = in.number();
         // A header has no sizes for the spaces that were added since it was written.
-        Arrays.setAll(sizes, _ -> in.remaining() > 0 ? in.number() : 0);
+        int spaces = in.below(sizes.length + 1);
+        Arrays.setAll(sizes, code -> code < spaces ? in.number() : 0);
     }
 }

@@ -22,8 +22,8 @@ final class Segment implements LogEntry.Home, AutoCloseable {
 
     private static final String MAGIC = "vatline log";
 
-    /** Format 1 has no patches in its batches. Format 3 is laid out as 2, and may have rows that a reader of 2 would misread. */
-    private static final int VERSION = 3;
+    /** Format 1 has no patches in its batches. Later formats are laid out as 2, and have rows that an earlier release would misread. */
+    private static final int VERSION = 4;
 
     /** What a file is called while it has neither its old header nor its new one. Recovery deletes drafts. */
     private static final String REUSED = "reused.draft";

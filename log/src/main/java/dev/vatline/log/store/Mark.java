@@ -22,7 +22,7 @@ public record Mark(LogPosition position, Members members, BitSet spaces, int pag
     static final byte[] KEY = {};
 
     /** Format 1 has no resident rows, and format 2 has them in runs. */
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     public Mark(LogPosition position, Members members, BitSet spaces, int pages) {
         this(position, members, spaces, pages, List.of());

@@ -7,6 +7,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
+import dev.vatline.node.migration.Migrations;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -64,7 +65,7 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
                 return new Manifest(
                         in.number(),
                         Instant.ofEpochMilli(in.number()),
-                        Charter.decode(in.bytes()),
+                        Migrations.readCharter(in.bytes()),
                         in.list(KernelFile::read));
             });
         } catch (MalformedException e) {

@@ -39,7 +39,8 @@ public record Charter(
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
-    private static final int FORMAT = 1;
+    /** A stored charter may be in an earlier one, so it is read through its migrations. */
+    public static final int FORMAT = 2;
 
     public Charter {
         firstMembers = List.copyOf(firstMembers);
@@ -158,8 +159,7 @@ public record Charter(
         keepers.write(out);
         out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
         out.list(tokens, Token::write).number(restoredKernels);
-        // A first version's bytes give the cluster's fingerprint, so they end here.
-        return (changes.isEmpty() ? out : out.list(changes, AuditEntries::write)).finish();
+        return out.list(changes, AuditEntries::write).finish();
     }
 
     public static Charter decode(byte[] bytes) {
@@ -176,7 +176,7 @@ public record Charter(
                     in.list(from -> List.copyOf(from.list(Decoder::count))),
                     in.list(Token::read),
                     in.count(),
-                    in.remaining() > 0 ? in.list(AuditEntries::read) : List.of());
+                    in.list(AuditEntries::read));
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

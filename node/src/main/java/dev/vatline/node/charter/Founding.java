@@ -3,6 +3,7 @@ package dev.vatline.node.charter;
 import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.migration.FirstCharterFormat;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -82,7 +83,8 @@ public final class Founding {
         long backup = origin == null ? 0 : origin.backup() ^ origin.attempt();
         Charter unsigned = new Charter(
                 backup, of.layout(), of.map(), of.keepers(), of.firstMembers(), of.tokens(), of.restoredKernels());
-        return ByteBuffer.wrap(Tokens.sha256(unsigned.encode())).getLong();
+        return ByteBuffer.wrap(Tokens.sha256(FirstCharterFormat.encode(unsigned)))
+                .getLong();
     }
 
     private void check() {

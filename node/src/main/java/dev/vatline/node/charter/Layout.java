@@ -17,11 +17,11 @@ public record Layout(int replicas, Placement placement, int kernelsPerNode) {
         return placement == Placement.REGION ? replicas : 1;
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         out.number(replicas).text(placement.name()).number(kernelsPerNode);
     }
 
-    static Layout read(Decoder in) {
+    public static Layout read(Decoder in) {
         return new Layout(in.count(), ClusterMap.constant(Placement.class, in), in.count());
     }
 }

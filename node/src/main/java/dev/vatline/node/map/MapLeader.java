@@ -14,6 +14,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.migration.Migrations;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
@@ -87,7 +88,7 @@ public final class MapLeader {
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
         byte[] saved = leadership.rows().get(ROW);
-        Charter committed = saved == null ? self.charter() : Charter.decode(saved);
+        Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
         if (saved == null) {
             committed.changes().forEach(auditLog::add);

@@ -8,6 +8,7 @@ import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.migration.Migrations;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
@@ -118,7 +119,7 @@ public final class MapSync implements MapLeader.Outlet {
     public static Charter load(SparedFiles files, Charter founding) {
         byte[] own = files.load(CHARTER_FILE);
         byte[] saved = own == null ? files.spare(CHARTER_FILE) : own;
-        return saved == null ? founding : Charter.decode(saved);
+        return saved == null ? founding : Migrations.readCharter(saved);
     }
 
     public void start() {

@@ -13,7 +13,7 @@ import java.util.List;
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {
     /** The version of this protocol, and of the kernels' and logs' inside it. */
-    int VERSION = 5;
+    int VERSION = 6;
 
     /** About one connection. */
     sealed interface OfLine extends PeerMessage {}

@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.KernelPasts;
@@ -14,6 +15,8 @@ public interface Leaders {
     LostHistories lostHistories();
 
     KernelPasts pasts();
+
+    Settings settings();
 
     /** Tells the keepers now what is {@linkplain KernelPasts#report reported} to them. */
     void checkIn();

@@ -19,6 +19,10 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.migration.CannotMigrateException;
+import dev.vatline.node.migration.LeaderMigration;
+import dev.vatline.node.migration.Migrator;
+import dev.vatline.node.migration.StoredGroup;
 import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
@@ -84,6 +88,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private final Map<Integer, Long> excusedMillis = new HashMap<>();
 
     private @Nullable Leadership leadership;
+    private @Nullable LeaderMigration migration;
     private @Nullable KernelDriver driver;
     private @Nullable MapLeader mapLeader;
     private int term;
@@ -292,7 +297,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 isServing(),
                 status.leader() != Replica.NOBODY,
                 status.term(),
-                Stream.of(problem, problemOf(status), ahead.problem())
+                Stream.of(problem, problemOf(status), ahead.problem(), migration == null ? "" : migration.describe())
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
@@ -400,9 +405,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             } else if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
-                mapLeader = leaders.startMap(granted);
-                ahead.leadKeepers(granted);
-                started();
+                migrate(granted, () -> startMap(granted));
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
@@ -416,6 +419,31 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void open(Leadership finality) {
+        migrate(finality, () -> startKernel(finality));
+    }
+
+    /** A kernel's batches that ran ahead have been decided by now, since they can only be undone on the rows that they wrote. */
+    private void migrate(Leadership granted, Runnable then) {
+        Migrator migrator;
+        try {
+            migrator = new Migrator(new StoredGroup(group, granted.rows(), node.charter(), leaders.settings()));
+        } catch (CannotMigrateException e) {
+            problem = String.valueOf(e.getMessage());
+            LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
+            placeWaitingClients();
+            return;
+        }
+        migration = new LeaderMigration(migrator, granted, loop, then, this::failed);
+        migration.start();
+    }
+
+    private void startMap(Leadership granted) {
+        mapLeader = leaders.startMap(granted);
+        ahead.leadKeepers(granted);
+        started();
+    }
+
+    private void startKernel(Leadership finality) {
         driver = leaders.startKernel(group, finality, loop, this, recorders.get());
         driver.tell(kernel -> kernel.lead(term, last -> Replica.isOverrideBetween(last, term)));
         tellOfGone();
@@ -566,6 +594,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     private void stopServing() {
+        if (migration != null) {
+            migration.stop();
+            migration = null;
+        }
         capture.end();
         KernelDriver stopped = driver;
         driver = null;

@@ -9,7 +9,7 @@ import dev.vatline.base.Encoder;
  */
 public sealed interface ToNode {
     /** The version of this protocol, and of the session protocol inside it. */
-    int VERSION = 4;
+    int VERSION = 5;
 
     /**
      * Its tag and its first field keep their form in every version.

@@ -1,0 +1,51 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.node.charter.Charter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Every migration, in order. Its number is its place in its list, so once a release has it, only add after it. */
+public final class Migrations {
+    private Migrations() {}
+
+    static List<Migration> ofKernels() {
+        List<Migration> all = new ArrayList<>();
+        all.add(new ListedTableSizes());
+        return all;
+    }
+
+    /** Of the rows that the map's keepers have beside the charter. They also run on a new cluster's empty rows. */
+    static List<Migration> ofKeepers() {
+        return List.of();
+    }
+
+    /** The first takes a charter from format 1 to 2, and the last to {@link Charter#FORMAT}. None sees the format's own byte. */
+    static List<UnaryOperator<byte[]>> ofCharters() {
+        List<UnaryOperator<byte[]>> all = new ArrayList<>();
+        all.add(FirstCharterFormat::migrate);
+        return all;
+    }
+
+    static List<Obstacle> obstacles() {
+        List<Obstacle> all = new ArrayList<>();
+        return all;
+    }
+
+    /** Reads a charter that this or any earlier release stored. */
+    public static Charter readCharter(byte[] stored) {
+        int format = new Decoder(stored).tag();
+        if (format < 1 || format > Charter.FORMAT) {
+            throw Decoder.unknown("charter", format);
+        }
+        byte[] body = Arrays.copyOfRange(stored, 1, stored.length);
+        for (UnaryOperator<byte[]> migration : ofCharters().subList(format - 1, Charter.FORMAT - 1)) {
+            body = migration.apply(body);
+        }
+        return Charter.decode(
+                new Encoder().tag(Charter.FORMAT).raw(body, 0, body.length).finish());
+    }
+}

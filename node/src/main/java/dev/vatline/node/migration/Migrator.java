@@ -1,0 +1,79 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.charter.Charter;
+import java.util.List;
+
+/** Takes a group's rows through the migrations that they lack. How far it has come is one of those rows. */
+public final class Migrator {
+    private static final byte[] PROGRESS_KEY = {Space.HEADER.code(), 'M'};
+
+    private final StoredGroup group;
+    private final List<Migration> migrations;
+    private int applied;
+    private byte[] position = Migration.start();
+
+    /** @throws CannotMigrateException and nothing has been written */
+    public Migrator(StoredGroup group) {
+        this(group, group.id() == Charter.KEEPERS ? Migrations.ofKeepers() : Migrations.ofKernels());
+    }
+
+    Migrator(StoredGroup group, List<Migration> migrations) {
+        this.group = group;
+        this.migrations = migrations;
+        byte[] progress = group.rows().get(PROGRESS_KEY);
+        if (progress != null) {
+            Decoder in = new Decoder(progress);
+            applied = in.count();
+            position = in.bytes();
+        } else if (group.id() != Charter.KEEPERS && Restored.isBlank(group.rows())) {
+            applied = migrations.size();
+            saveProgress();
+        }
+        if (applied + (position.length > 0 ? 1 : 0) > migrations.size()) {
+            throw new CannotMigrateException(
+                    "a later release has migrated its rows, so only that release can serve it");
+        }
+        List<String> obstacles = obstaclesIn(group);
+        if (!obstacles.isEmpty()) {
+            throw new CannotMigrateException(String.join("; ", obstacles));
+        }
+    }
+
+    /** What keeps a kernel's rows from their first migration. */
+    static List<String> obstaclesIn(StoredGroup group) {
+        if (group.id() == Charter.KEEPERS || group.rows().get(PROGRESS_KEY) != null) {
+            return List.of();
+        }
+        return Migrations.obstacles().stream()
+                .flatMap(obstacle -> obstacle.inKernel(group).stream())
+                .toList();
+    }
+
+    public boolean isDone() {
+        return applied == migrations.size();
+    }
+
+    /** Does one bounded step, whose writes must commit as one batch. */
+    public void step() {
+        byte[] next = migrations.get(applied).step(group, position);
+        group.endStep();
+        applied += next == null ? 1 : 0;
+        position = next == null ? Migration.start() : next;
+        saveProgress();
+    }
+
+    /** For an operator. */
+    String describe() {
+        return "it is bringing its rows to this release's format: migration %d of %d"
+                .formatted(applied + 1, migrations.size());
+    }
+
+    private void saveProgress() {
+        group.rows()
+                .put(PROGRESS_KEY, new Encoder().number(applied).bytes(position).finish());
+    }
+}

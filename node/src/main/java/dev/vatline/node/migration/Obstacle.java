@@ -1,0 +1,21 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.node.charter.Charter;
+import java.util.Optional;
+
+/**
+ * Finds data that cannot be migrated as it is. It is asked before a node changes an earlier release's folder, before a restore,
+ * and again before a leader's first migration. So it sees rows as that release left them, and must not write.
+ *
+ * <p>Its answer says what it found, and how to finish that with the earlier release.
+ */
+interface Obstacle {
+    /** The charter has been through its migrations, in memory. */
+    default Optional<String> inCharter(Charter charter) {
+        return Optional.empty();
+    }
+
+    default Optional<String> inKernel(StoredGroup kernel) {
+        return Optional.empty();
+    }
+}

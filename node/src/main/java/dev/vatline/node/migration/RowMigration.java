@@ -1,0 +1,40 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Space;
+import org.jspecify.annotations.Nullable;
+
+/** Visits each row whose key starts with a prefix, in order. A row that it adds later in that range is visited too. */
+abstract class RowMigration implements Migration {
+    private static final int STEP_ROWS = 1_000;
+    private static final int STEP_BYTES = 1 << 20;
+
+    private final byte[] prefix;
+
+    RowMigration(Space space) {
+        this(new byte[] {space.code()});
+    }
+
+    RowMigration(byte[] prefix) {
+        this.prefix = prefix;
+    }
+
+    /** May read and write any few rows. */
+    abstract void migrate(StoredGroup group, Rows.Row row);
+
+    @Override
+    public final byte @Nullable [] step(StoredGroup group, byte[] position) {
+        byte[] last = position;
+        long bytes = 0;
+        for (int rows = 0; rows < STEP_ROWS && bytes < STEP_BYTES && !group.isBatchFull(); rows++) {
+            Rows.Row row = group.next(prefix, last);
+            if (row == null) {
+                return null;
+            }
+            migrate(group, row);
+            bytes += row.key().length + row.value().length;
+            last = row.key();
+        }
+        return last;
+    }
+}

@@ -1,0 +1,107 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.node.charter.Charter;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a kernel, or of the map's keepers, as one step of a {@link Migration} or an {@link Obstacle} sees them. */
+public final class StoredGroup {
+    private final int id;
+    private final Rows rows;
+    private final Charter charter;
+    private final Settings settings;
+    private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
+    private @Nullable Store store;
+
+    public StoredGroup(int id, Rows rows, Charter charter, Settings settings) {
+        this.id = id;
+        this.rows = rows;
+        this.charter = charter;
+        this.settings = settings;
+    }
+
+    /** A kernel's number, or {@link Charter#KEEPERS}. */
+    int id() {
+        return id;
+    }
+
+    /** This node's copy, which may be behind. */
+    Charter charter() {
+        return charter;
+    }
+
+    /** The bytes as they are stored. Writing here keeps no count of rows, blobs or saved sizes: {@link #table} does. */
+    Rows rows() {
+        return rows;
+    }
+
+    /** A kernel's store, which is flushed at the end of the step. */
+    Store store() {
+        if (store == null) {
+            store = new Store(id, rows, settings.rowsInMemory(), settings.blobBytes(), settings.chunkBytes());
+        }
+        return store;
+    }
+
+    /** A kernel's table, opened once in a step. With a reader of the old form and a writer of the new, editing a row converts it. */
+    @SuppressWarnings("unchecked") // One migration has the step to itself, and gives a space one type.
+    <V> Table<V> table(Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
+        return (Table<V>) tables.computeIfAbsent(space, _ -> store().table(space, writer, reader));
+    }
+
+    /** Reads a table's row, and the blobs that it mentions. */
+    Decoder open(Rows.Row row) {
+        return Store.open(rows, row.value(), _ -> {});
+    }
+
+    Stream<Rows.Row> all(Space space) {
+        return all(new byte[] {space.code()});
+    }
+
+    /** The rows whose keys start with a prefix, read one at a time. */
+    Stream<Rows.Row> all(byte[] prefix) {
+        return Stream.iterate(
+                        Optional.ofNullable(next(prefix, Migration.start())),
+                        Optional::isPresent,
+                        last -> last.map(row -> next(prefix, row.key())))
+                .flatMap(Optional::stream);
+    }
+
+    /** The first row with a prefix that comes after a key, or after none if that is empty. */
+    Rows.@Nullable Row next(byte[] prefix, byte[] after) {
+        byte[] from = after.length == 0 ? prefix : Arrays.copyOf(after, after.length + 1);
+        List<Rows.Row> found = rows.scan(from, endOf(prefix), 1, false);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    boolean isBatchFull() {
+        return store != null && store.isBatchFull();
+    }
+
+    void endStep() {
+        if (store != null) {
+            store.flush();
+        }
+        store = null;
+        tables.clear();
+    }
+
+    private static byte[] endOf(byte[] prefix) {
+        byte[] end = prefix.clone();
+        return ++end[end.length - 1] == 0 ? endOf(Arrays.copyOf(prefix, prefix.length - 1)) : end;
+    }
+}
