@@ -7,15 +7,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A node's folder on a real disk, locked against other processes and marked with whose it is. */
 public final class DataFolder implements AutoCloseable {
     private static final String OWNER_FILE = "owner";
+    private static final String LOCK_FILE = "lock";
 
     /** Closing any channel of a file drops the process's lock on it, so a second one must never be opened. */
     private static final Set<Path> OPEN_HERE = Collections.synchronizedSet(new HashSet<>());
@@ -48,6 +52,22 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Lets a reader see a folder without making or changing any file. Returns nothing if a node has it open. */
+    public static <T> Optional<T> peek(Path existing, Function<Storage, T> reader) {
+        if (!Files.exists(existing.resolve(LOCK_FILE))) {
+            return Optional.of(reader.apply(new Storage(new RealDisk(existing), new RocksCheckpoints())));
+        }
+        DataFolder locked;
+        try {
+            locked = lock(existing);
+        } catch (IllegalStateException _) {
+            return Optional.empty();
+        }
+        try (locked) {
+            return Optional.of(reader.apply(locked.storage));
+        }
+    }
+
     public Storage storage() {
         return storage;
     }
@@ -67,7 +87,7 @@ public final class DataFolder implements AutoCloseable {
         try {
             Path path = RealDisk.at(given).path().toRealPath();
             FileChannel channel = FileChannel.open(
-                    checkUnused(path).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    checkUnused(path).resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (channel.tryLock() == null) {
                 channel.close();
                 throw inUse(path);

@@ -38,7 +38,6 @@ import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.replica.Leaders;
-import dev.vatline.node.replica.LostHistories;
 import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.TraceSpan;
@@ -379,17 +378,11 @@ public final class Node implements Acceptor {
         private final Tuning tuning;
         private final KernelOpener opener;
         private final Consumer<Throwable> bugs;
-        private final LostHistories lostHistories = new LostHistories(firstLoop, machine.storage());
 
         LocalLeaders(Tuning tuning, KernelOpener opener, Consumer<Throwable> bugs) {
             this.tuning = tuning;
             this.opener = opener;
             this.bugs = bugs;
-        }
-
-        @Override
-        public LostHistories lostHistories() {
-            return lostHistories;
         }
 
         @Override

@@ -9,6 +9,7 @@ import dev.vatline.node.file.SpareFolder;
 import dev.vatline.node.file.Spares;
 import dev.vatline.node.load.Cpu;
 import dev.vatline.node.map.KernelPasts;
+import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.telemetry.Usage;
@@ -123,6 +124,7 @@ public final class NodeProcess implements AutoCloseable {
         HostSettings.requireStandard();
         Tls tls = config.readTls();
         Charter founding = config.founding();
+        FolderCheck.require(config.data(), founding).forEach(LOG::info);
         DataFolder folder = openData(config);
         try {
             NodeProcess process = new NodeProcess(config, tls, folder, resort);

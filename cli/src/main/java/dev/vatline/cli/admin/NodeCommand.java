@@ -4,6 +4,7 @@ import dev.vatline.node.NodeMain;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -18,7 +19,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "Its TOML configuration.")
     private Path file = Path.of("");
 
-    @Option(names = "--check", description = "Only check the file and its certificate, and say what they mean.")
+    @Option(
+            names = "--check",
+            description = "Only check the file, its certificate and its data, and say what they mean.")
     private boolean check;
 
     @Override
@@ -27,6 +30,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (check) {
             config.readTls();
             describe(config);
+            FolderCheck.require(config.data(), config.founding()).forEach(System.out::println);
         } else {
             NodeMain.run(config);
         }

@@ -3,27 +3,20 @@ package dev.vatline.log.file;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.Loop;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The tasks and open files of a replica, from one opening of its disk until it closes or the disk fails. Once a scope
  * has ended none of its tasks run, and its files are closed as soon as no blocking work can be using them.
  */
-public final class DiskScope {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskScope.class);
+public final class DiskScope extends OpenFiles {
 
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
-    private final List<AutoCloseable> owned = Collections.synchronizedList(new ArrayList<>());
     private int working;
     private boolean ended;
     private @Nullable Runnable afterClose;
@@ -100,23 +93,6 @@ public final class DiskScope {
         }
     }
 
-    /** Has the scope close a resource, before any that it already owns. Blocking work may call this. */
-    public <T extends AutoCloseable> T own(T resource) {
-        owned.add(resource);
-        return resource;
-    }
-
-    /** Closes an owned resource early. Blocking work may call this. */
-    public void release(AutoCloseable resource) {
-        if (owned.remove(resource)) {
-            try {
-                resource.close();
-            } catch (Exception e) {
-                LOGGER.warn("Cannot close {}: {}", resource, e.toString());
-            }
-        }
-    }
-
     public void fail(RuntimeException failure) {
         if (!ended) {
             ended = true;
@@ -137,8 +113,7 @@ public final class DiskScope {
     private void closeWhenIdle() {
         if (working == 0 && afterClose != null) {
             loop.offload(
-                    () -> List.copyOf(owned).reversed().forEach(this::release),
-                    _ -> Objects.requireNonNull(afterClose).run());
+                    this::releaseAll, _ -> Objects.requireNonNull(afterClose).run());
         }
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class LogFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
 
-    private final DiskScope scope;
+    private final OpenFiles scope;
     private final Disk folder;
     private final int group;
     private final Log log;
@@ -40,7 +40,7 @@ public final class LogFiles {
     private String damage = "";
 
     /** Files of which none has been read. {@link #adopt} would replace them all. */
-    public LogFiles(DiskScope scope, Disk folder, int group, LogPosition base, Members members) {
+    public LogFiles(OpenFiles scope, Disk folder, int group, LogPosition base, Members members) {
         this.scope = scope;
         this.folder = folder;
         this.group = group;
@@ -59,6 +59,14 @@ public final class LogFiles {
     public static long generation(Disk folder) {
         List<Name> names = names(folder);
         return names.isEmpty() ? 0 : names.getLast().generation();
+    }
+
+    /** Whether an earlier release was the last to write to the log. Changes nothing. */
+    public static boolean endsInOldFormat(Disk folder, int group) {
+        List<Name> names = names(folder);
+        try (Segment newest = names.isEmpty() ? null : Segment.open(folder, names.getLast(), group)) {
+            return newest != null && newest.isOldFormat();
+        }
     }
 
     /** Whether the folder has ever had a log. */

@@ -3,6 +3,7 @@ package dev.vatline.log.store;
 import dev.vatline.base.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Does to a store what a {@link BatchWriter} did to its leader's. */
 final class BatchApplier {
@@ -15,6 +16,16 @@ final class BatchApplier {
         Arrays.setAll(cells, _ -> Batch.Reader.newCell());
     }
 
+    /** Turns a patch into the whole row that it makes of the old one. */
+    static void resolve(Cell patch, @Nullable Cell old, Encoder spare) {
+        if (old == null || old.isDeletion()) {
+            throw new DamageException("the log changes a row that the checkpoint lacks");
+        }
+        Patch.apply(old, patch, spare.clear());
+        patch.setValue(spare);
+        patch.isPatch = false;
+    }
+
     void apply(List<byte[]> parts) {
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             int count = 0;
@@ -24,22 +35,12 @@ final class BatchApplier {
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
                 if (cells[index].isPatch) {
-                    applyPatch(cells[index]);
+                    resolve(cells[index], store.find(cells[index]), patched);
                 }
                 store.write(cells[index]);
                 // It must not keep a large batch in the heap.
                 cells[index].values = null;
             }
         }
-    }
-
-    private void applyPatch(Cell patch) {
-        Cell old = store.find(patch);
-        if (old == null || old.isDeletion()) {
-            throw new DamageException("the log changes a row that the checkpoint lacks");
-        }
-        Patch.apply(old, patch, patched.clear());
-        patch.setValue(patched);
-        patch.isPatch = false;
     }
 }

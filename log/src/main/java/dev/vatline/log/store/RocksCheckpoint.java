@@ -130,6 +130,20 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
+    /** Null if it has no tables. */
+    static @Nullable RocksCheckpoint openToRead(RealDisk folder, Options shared) {
+        try {
+            return tables(folder).isEmpty()
+                    ? null
+                    : new RocksCheckpoint(
+                            folder,
+                            shared,
+                            RocksDB.openReadOnly(shared, folder.path().toString()));
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
     static RocksCheckpoint open(RealDisk folder, Options shared) {
         Drafts.delete(folder);
         boolean hasTables = !tables(folder).isEmpty();

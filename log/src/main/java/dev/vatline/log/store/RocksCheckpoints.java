@@ -57,6 +57,11 @@ public final class RocksCheckpoints implements Checkpoints {
         return RocksCheckpoint.open(real(folder), options());
     }
 
+    /** Changes nothing. Returns null for an empty checkpoint. */
+    public static @Nullable Checkpoint openToRead(Disk folder) {
+        return RocksCheckpoint.openToRead(real(folder), options());
+    }
+
     /** RocksDB opens its own files, so it needs the real folder beneath an injected one. */
     private static RealDisk real(Disk folder) {
         return (RealDisk) (folder instanceof SlowDisk slow ? slow.disk() : folder);

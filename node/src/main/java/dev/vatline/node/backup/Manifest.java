@@ -20,11 +20,20 @@ import java.util.List;
  *
  * @param started all that had committed by then is in the backup
  * @param kernels by number
+ * @param rowFormat the {@link Store#VERSION} of the release that wrote it
  */
-public record Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels) {
+public record Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels, int rowFormat) {
     private static final byte[] MAGIC = "vatline backup\n".getBytes(StandardCharsets.US_ASCII);
     private static final int FORMAT = 1;
     private static final int DIGEST_BYTES = 32;
+
+    public Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels) {
+        this(id, started, charter, kernels, Store.VERSION);
+    }
+
+    boolean needsMigration() {
+        return rowFormat < Store.VERSION;
+    }
 
     public Origin origin() {
         return Origin.of(id, charter.map());
@@ -39,7 +48,7 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(Store.VERSION);
+        Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(rowFormat);
         out.number(id).number(started.toEpochMilli()).bytes(charter.encode());
         byte[] body = out.list(kernels, KernelFile::write).finish();
         return ByteBuffer.allocate(body.length + DIGEST_BYTES)
@@ -61,12 +70,14 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
         try {
             return Decoder.whole(Arrays.copyOfRange(bytes, MAGIC.length, end), in -> {
                 require(file, "is", in.number(), FORMAT);
-                require(file, "lists rows that are", in.number(), Store.VERSION);
+                long rowFormat = in.number();
+                require(file, "lists rows that are", rowFormat, Store.VERSION);
                 return new Manifest(
                         in.number(),
                         Instant.ofEpochMilli(in.number()),
                         Migrations.readCharter(in.bytes()),
-                        in.list(KernelFile::read));
+                        in.list(KernelFile::read),
+                        (int) rowFormat);
             });
         } catch (MalformedException e) {
             throw new BackupException(file + " cannot be understood: " + e.getMessage());

@@ -6,7 +6,10 @@ import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
+import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.migration.CannotMigrateException;
+import dev.vatline.node.migration.OldBackupKernel;
 import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
@@ -66,9 +69,15 @@ public record Restore(Path folder, Manifest manifest) {
                 .toList();
     }
 
-    /** Reads these kernels' files through, and throws at the first fault. */
+    /** Reads these kernels' files through, and throws at the first fault, or at data that cannot be migrated. */
     public void check(List<Integer> kernels, LongConsumer bytesRead) {
-        kernels.forEach(kernel -> read(kernel, _ -> {}, bytesRead));
+        for (int kernel : kernels) {
+            if (manifest.needsMigration()) {
+                withOldKernel(kernel, bytesRead, OldBackupKernel::requireNoObstacle);
+            } else {
+                read(kernel, _ -> {}, bytesRead);
+            }
+        }
     }
 
     /** Writes a founder's replicas. The salt is a random number. */
@@ -94,20 +103,38 @@ public record Restore(Path folder, Manifest manifest) {
             if (!isCut && manifest.kernels().get(kernel).equals(KernelFile.NONE)) {
                 continue;
             }
-            Rows first = new SurveyReader.Copied();
-            read(
-                    kernel,
-                    row -> {
-                        if (CutReader.needsAtStart(row.key())) {
-                            first.put(row.key(), row.value());
-                        }
-                    },
-                    _ -> {});
-            read(kernel, reader.start(kernel, first), _ -> {});
+            if (manifest.needsMigration()) {
+                withOldKernel(kernel, _ -> {}, old -> {
+                    old.migrate();
+                    list(reader, kernel, old::forEach);
+                });
+            } else {
+                list(reader, kernel, action -> read(kernel, action, _ -> {}));
+            }
         }
         if (!reader.finish() && isCut) {
             throw new BackupException("a vat was between two kernels at this backup's cut. The backup can be restored,"
                     + " but not exported: take another");
+        }
+    }
+
+    /** @param rows gives all of the kernel's rows to an action, in order */
+    private static void list(CutReader reader, int kernel, Consumer<Consumer<Row>> rows) {
+        Rows first = new OfflineRows(null);
+        rows.accept(row -> {
+            if (CutReader.needsAtStart(row.key())) {
+                first.put(row.key(), row.value());
+            }
+        });
+        rows.accept(reader.start(kernel, first));
+    }
+
+    private void withOldKernel(int kernel, LongConsumer bytesRead, Consumer<OldBackupKernel> use) {
+        try (OldBackupKernel old = new OldBackupKernel(kernel, manifest.charter())) {
+            read(kernel, old::add, bytesRead);
+            use.accept(old);
+        } catch (CannotMigrateException e) {
+            throw new BackupException(String.valueOf(e.getMessage()));
         }
     }
 

@@ -3,54 +3,14 @@ package dev.vatline.node.backup;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Surveyor;
 import dev.vatline.kernel.order.Survey;
+import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.admin.AdminReply;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
-    /** One kernel's rows. */
-    record Copied(NavigableMap<byte[], byte[]> rows) implements Rows {
-        Copied() {
-            this(new TreeMap<>(Arrays::compareUnsigned));
-        }
-
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-            return rows.get(key);
-        }
-
-        @Override
-        public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
-            NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
-            return (descending ? range.descendingMap() : range)
-                    .entrySet().stream()
-                            .limit(limit)
-                            .map(row -> new Row(row.getKey(), row.getValue()))
-                            .toList();
-        }
-
-        @Override
-        public void insert(byte[] key, byte[] value) {
-            put(key, value);
-        }
-
-        @Override
-        public void put(byte[] key, byte[] value) {
-            rows.put(key, value);
-        }
-
-        @Override
-        public void delete(byte[] key) {
-            rows.remove(key);
-        }
-    }
 
     /** Ends a survey that has met a move or a merge. A later one may succeed. */
     static final class InTransit extends RuntimeException {
@@ -63,7 +23,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     private final Surveyor surveyor;
     private final boolean renews;
-    private final Map<Integer, Copied> unfinished = new HashMap<>();
+    private final Map<Integer, Rows> unfinished = new HashMap<>();
 
     SurveyReader(Set<Integer> abandoned, boolean renews) {
         surveyor = new Surveyor(abandoned);
@@ -93,7 +53,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         return surveyor.finish(renews);
     }
 
-    private Copied rows(int kernel) {
-        return unfinished.computeIfAbsent(kernel, _ -> new Copied());
+    private Rows rows(int kernel) {
+        return unfinished.computeIfAbsent(kernel, _ -> new OfflineRows(null));
     }
 }

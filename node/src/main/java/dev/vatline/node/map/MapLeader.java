@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +89,7 @@ public final class MapLeader {
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
-        byte[] saved = leadership.rows().get(ROW);
+        byte[] saved = savedCharter(leadership.rows());
         Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
         if (saved == null) {
@@ -99,6 +101,11 @@ public final class MapLeader {
         timer = loop.schedule(PLAN_NANOS, this::plan);
         // The last leader may have died between committing a charter and telling anyone.
         loop.execute(() -> outlet.publish(committed));
+    }
+
+    /** The charter in the keepers' rows, in whichever format it was stored. */
+    public static byte @Nullable [] savedCharter(Rows rows) {
+        return rows.get(ROW);
     }
 
     public void checkedIn(int node) {

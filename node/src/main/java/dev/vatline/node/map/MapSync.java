@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MapSync implements MapLeader.Outlet {
     private static final Logger LOG = LoggerFactory.getLogger(MapSync.class);
-    private static final String CHARTER_FILE = "charter";
+    public static final String CHARTER_FILE = "charter";
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
 

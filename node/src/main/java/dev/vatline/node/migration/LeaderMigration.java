@@ -4,11 +4,11 @@ import dev.vatline.log.Leadership;
 import dev.vatline.platform.Loop;
 import java.util.function.Consumer;
 
-/** Runs a {@link Migrator} on a group's leader. Each step is a batch in the log, so followers get it as they get any other. */
+/** Runs a {@link GroupMigrator} on a group's leader. Each step is a batch in the log, so followers get it as they get any other. */
 public final class LeaderMigration {
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
 
-    private final Migrator migrator;
+    private final GroupMigrator migrator;
     private final Leadership leadership;
     private final Loop loop;
     private final Runnable then;
@@ -17,7 +17,7 @@ public final class LeaderMigration {
 
     /** @param then need not wait for the last step's commit, since its own batches come after that */
     public LeaderMigration(
-            Migrator migrator, Leadership leadership, Loop loop, Runnable then, Consumer<Throwable> failed) {
+            GroupMigrator migrator, Leadership leadership, Loop loop, Runnable then, Consumer<Throwable> failed) {
         this.migrator = migrator;
         this.leadership = leadership;
         this.loop = loop;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Every migration, in order. Its number is its place in its list, so once a release has it, only add after it. */
 public final class Migrations {
@@ -32,7 +33,19 @@ public final class Migrations {
 
     static List<Obstacle> obstacles() {
         List<Obstacle> all = new ArrayList<>();
+        all.add(new NotedLostHistory());
         return all;
+    }
+
+    /** What keeps a stored charter, if there is one, from its migrations. */
+    static List<String> obstaclesInCharter(byte @Nullable [] stored) {
+        return stored == null || stored[0] == Charter.FORMAT ? List.of() : obstaclesIn(readCharter(stored));
+    }
+
+    static List<String> obstaclesIn(Charter earlier) {
+        return obstacles().stream()
+                .flatMap(obstacle -> obstacle.inCharter(earlier).stream())
+                .toList();
     }
 
     /** Reads a charter that this or any earlier release stored. */

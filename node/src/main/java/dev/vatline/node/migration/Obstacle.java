@@ -1,5 +1,6 @@
 package dev.vatline.node.migration;
 
+import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import java.util.Optional;
 
@@ -12,6 +13,11 @@ import java.util.Optional;
 interface Obstacle {
     /** The charter has been through its migrations, in memory. */
     default Optional<String> inCharter(Charter charter) {
+        return Optional.empty();
+    }
+
+    /** In the files beside a node's replicas. */
+    default Optional<String> inFolder(Storage folder, Charter charter) {
         return Optional.empty();
     }
 

@@ -12,7 +12,6 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 
 /** Starts what runs on a replica that leads, and hears what it has to tell its node. It is called on any loop. */
 public interface Leaders {
-    LostHistories lostHistories();
 
     KernelPasts pasts();
 

@@ -20,8 +20,8 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.migration.CannotMigrateException;
+import dev.vatline.node.migration.GroupMigrator;
 import dev.vatline.node.migration.LeaderMigration;
-import dev.vatline.node.migration.Migrator;
 import dev.vatline.node.migration.StoredGroup;
 import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
@@ -390,12 +390,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         if (granted == null) {
             return;
         }
-        problem = leaders.lostHistories().reason(group);
+        problem = "";
         try {
             if (awaitsRestore(granted)) {
                 problem =
                         "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
-            } else if (group != Charter.KEEPERS && problem.isEmpty()) {
+            } else if (group != Charter.KEEPERS) {
                 problem = history.objection(granted, replica.status().commitIndex(), loop.steadyMillis());
             }
             if (HistoryCheck.needsNewTerm(problem)) {
@@ -424,9 +424,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     /** A kernel's batches that ran ahead have been decided by now, since they can only be undone on the rows that they wrote. */
     private void migrate(Leadership granted, Runnable then) {
-        Migrator migrator;
+        GroupMigrator migrator;
         try {
-            migrator = new Migrator(new StoredGroup(group, granted.rows(), node.charter(), leaders.settings()));
+            migrator = new GroupMigrator(new StoredGroup(group, granted.rows(), node.charter(), leaders.settings()));
         } catch (CannotMigrateException e) {
             problem = String.valueOf(e.getMessage());
             LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
@@ -503,9 +503,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void leaderChanged(int leader, int newTerm) {
         reportFilled();
-        if (leader != self && leader != Replica.NOBODY) {
-            leaders.lostHistories().forget(group);
-        }
         placeWaitingClients();
     }
 

@@ -160,13 +160,10 @@ class MembershipTest {
         world = World.plan().regions("east", "west", "south").start();
         operator = new Operator(world, "east");
         ClusterMap before = operator.awaitHealthy();
+        world.nodes().forEach(node -> node.drivers().forEach(LaterRelease::migrate));
         world.run(Duration.ofSeconds(2));
         world.losePower();
-        for (SimulatedNode node : world.nodes()) {
-            before.kernels()
-                    .forEach(seat -> node.disk().storage().save("lost-history-" + seat.kernel(), new byte[] {'!'}));
-            node.restart();
-        }
+        world.nodes().forEach(SimulatedNode::restart);
         operator.amend(new Amendment.Place(Placement.SPREAD));
         Supplier<Stream<Seat>> moved = () -> world.nodes().getFirst().charter().map().kernels().stream()
                 .filter(seat -> seat.leaving().isEmpty() && !seat.equals(before.kernel(seat.kernel())));

@@ -71,11 +71,10 @@ class MovesTest {
     }
 
     @Test
-    void anOldCopyThatWasCaughtOutServesAgainOnceItHasBeenReplaced() {
+    void anOldCopyServesAgainOnceItHasBeenReplaced() {
         Image old = founder.saveDisk();
         SimulatedNode guest = moveToGuest();
         founder.restoreDisk(old);
-        founder.disk().storage().save("lost-history-" + kernel, new byte[] {'!'});
         founder.restart();
         beginMoveFrom(guest);
 

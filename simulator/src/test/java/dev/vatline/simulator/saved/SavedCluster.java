@@ -1,5 +1,7 @@
 package dev.vatline.simulator.saved;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -20,6 +22,7 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
@@ -169,6 +172,7 @@ final class SavedCluster implements AutoCloseable {
     private void start(Charter founding, Founder founder, Path data) {
         Host host = network.addHost(founder.address().host(), REGION, new Peer.Node(founder.name()));
         Loop loop = process.newLoop();
+        assertThat(FolderCheck.require(data, founding)).noneMatch(note -> note.contains("could not be checked"));
         DataFolder folder = DataFolder.open(data, founding.identity(), founder.name());
         Node node = Node.start(
                 founder.name(),

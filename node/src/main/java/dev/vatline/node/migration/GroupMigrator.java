@@ -5,10 +5,11 @@ import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.map.MapLeader;
 import java.util.List;
 
 /** Takes a group's rows through the migrations that they lack. How far it has come is one of those rows. */
-public final class Migrator {
+public final class GroupMigrator {
     private static final byte[] PROGRESS_KEY = {Space.HEADER.code(), 'M'};
 
     private final StoredGroup group;
@@ -17,11 +18,11 @@ public final class Migrator {
     private byte[] position = Migration.start();
 
     /** @throws CannotMigrateException and nothing has been written */
-    public Migrator(StoredGroup group) {
+    public GroupMigrator(StoredGroup group) {
         this(group, group.id() == Charter.KEEPERS ? Migrations.ofKeepers() : Migrations.ofKernels());
     }
 
-    Migrator(StoredGroup group, List<Migration> migrations) {
+    GroupMigrator(StoredGroup group, List<Migration> migrations) {
         this.group = group;
         this.migrations = migrations;
         byte[] progress = group.rows().get(PROGRESS_KEY);
@@ -39,13 +40,16 @@ public final class Migrator {
         }
         List<String> obstacles = obstaclesIn(group);
         if (!obstacles.isEmpty()) {
-            throw new CannotMigrateException(String.join("; ", obstacles));
+            throw new CannotMigrateException(Charter.show(group.id()), obstacles);
         }
     }
 
-    /** What keeps a kernel's rows from their first migration. */
+    /** What keeps a group's rows from their first migration. */
     static List<String> obstaclesIn(StoredGroup group) {
-        if (group.id() == Charter.KEEPERS || group.rows().get(PROGRESS_KEY) != null) {
+        if (group.id() == Charter.KEEPERS) {
+            return Migrations.obstaclesInCharter(MapLeader.savedCharter(group.rows()));
+        }
+        if (group.rows().get(PROGRESS_KEY) != null || Restored.isBlank(group.rows())) {
             return List.of();
         }
         return Migrations.obstacles().stream()

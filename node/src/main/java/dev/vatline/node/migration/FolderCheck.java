@@ -1,0 +1,84 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.Settings;
+import dev.vatline.log.DataFolder;
+import dev.vatline.log.StoppedReplica;
+import dev.vatline.log.Storage;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.OfflineRows;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.map.MapSync;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Looks for {@link Obstacle}s in a data folder before this release changes it, while the release that wrote it can still open it. */
+public final class FolderCheck {
+    private final Storage storage;
+    private final Set<String> obstacles = new LinkedHashSet<>();
+    private final List<String> notes = new ArrayList<>();
+    private int oldReplicas;
+
+    private FolderCheck(Storage storage, Charter founding) {
+        this.storage = storage;
+        byte[] saved = storage.load(MapSync.CHARTER_FILE);
+        obstacles.addAll(Migrations.obstaclesInCharter(saved));
+        Charter charter = saved == null ? founding : Migrations.readCharter(saved);
+        Migrations.obstacles().forEach(each -> each.inFolder(storage, charter).ifPresent(obstacles::add));
+        storage.groups().stream().filter(group -> !isGone(group, charter)).forEach(group -> check(group, charter));
+    }
+
+    /**
+     * Changes no file, and blocks.
+     *
+     * @return what an operator should know of the folder
+     * @throws CannotMigrateException if a node must not start on it
+     */
+    public static List<String> require(Path folder, Charter founding) {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding).verdict(folder))
+                .orElse(List.of("A node is running on " + folder + ", so its data was not checked."));
+    }
+
+    /** What is left of a kernel that has left its cluster is never served again. */
+    static boolean isGone(int group, Charter charter) {
+        ClusterMap.Seat seat = charter.seat(group);
+        return seat != null && seat.isGone();
+    }
+
+    /** A damaged replica is refilled from the others, and its group's leader looks again before it migrates. */
+    private void check(int group, Charter charter) {
+        StoppedReplica replica = new StoppedReplica(storage, group);
+        try {
+            if (replica.isInOldFormat()) {
+                oldReplicas++;
+                try (OfflineRows rows = replica.rows()) {
+                    obstacles.addAll(
+                            GroupMigrator.obstaclesIn(new StoredGroup(group, rows, charter, Settings.DEFAULT)));
+                }
+            }
+        } catch (DamageException | UncheckedIOException | MalformedException e) {
+            notes.add("The replica of %s could not be checked: %s.".formatted(Charter.show(group), e.getMessage()));
+        }
+    }
+
+    private List<String> verdict(Path folder) {
+        if (!obstacles.isEmpty()) {
+            throw new CannotMigrateException(folder.toString(), obstacles);
+        }
+        if (oldReplicas > 0) {
+            notes.add(
+                    "An earlier release wrote %s. This one migrates it when it starts, and there is no way back but a backup."
+                            .formatted(folder));
+        }
+        return notes;
+    }
+}
