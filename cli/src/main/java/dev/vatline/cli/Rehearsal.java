@@ -1,6 +1,7 @@
 package dev.vatline.cli;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
+
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.Folders;
@@ -53,11 +54,12 @@ public final class Rehearsal {
     private static void pay(LocalCluster cluster) {
         try (Client client =
                 Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
+            EXAMPLES.deploy(client);
             List<Bank> banks = IntStream.range(0, 2)
                     .mapToObj(kernel -> client.create(
                             "bank" + kernel,
                             Bank.class,
-                            Blueprint.of(Branch.class).onKernel(kernel)))
+                            EXAMPLES.blueprint(Branch.class).onKernel(kernel)))
                     .toList();
             banks.getFirst().connect("other", banks.getLast());
             for (int number = 0; number < PAYMENTS; number++) {

@@ -3,6 +3,7 @@ package dev.vatline.simulator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -10,8 +11,18 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /** Reads a program for a test, which runs before its own jar is built. */
-final class ProgramJars {
+public final class ProgramJars {
     private ProgramJars() {}
+
+    /** The jar or folder that a class was loaded from. */
+    public static byte[] holding(Class<?> type) {
+        try {
+            return read(Path.of(
+                    type.getProtectionDomain().getCodeSource().getLocation().toURI()));
+        } catch (URISyntaxException error) {
+            throw new IllegalArgumentException(error);
+        }
+    }
 
     /** A jar as it is, or a folder of classes and resources as a jar whose bytes depend only on their names and contents. */
     static byte[] read(Path jarOrFolder) {

@@ -10,7 +10,7 @@ interface Caller extends Remote {
     /**
      * What a caller has done.
      *
-     * @param checksum the sum of {@link Tally#term} over the answers
+     * @param checksum the sum of {@link CallMath#term} over the answers
      */
     record Progress(long sent, long answered, long failed, long checksum) {}
 

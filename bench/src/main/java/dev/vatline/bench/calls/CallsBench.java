@@ -1,6 +1,7 @@
 package dev.vatline.bench.calls;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
@@ -75,6 +76,7 @@ public final class CallsBench {
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
+            BENCH.deploy(client);
             Figures figures = Nodes.whileAlive(
                     cluster,
                     client,
@@ -145,7 +147,7 @@ public final class CallsBench {
                 .mapToObj(number -> client.create(
                         "counters-" + number,
                         Counter.class,
-                        Blueprint.of(Counter.Saved.class).onKernel(kernels + number)))
+                        BENCH.blueprint(Counter.Saved.class).onKernel(kernels + number)))
                 .toList();
         return Results.each(
                 client,
@@ -162,7 +164,7 @@ public final class CallsBench {
                         client.create(
                                 "caller-" + number,
                                 Caller.class,
-                                Blueprint.of(VatCaller.class, seedOf(number), stride)
+                                BENCH.blueprint(VatCaller.class, seedOf(number), stride)
                                         .onKernel(number % settings.kernelsPerNode)),
                         Results.PATIENCE);
         };

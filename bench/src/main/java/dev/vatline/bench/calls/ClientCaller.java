@@ -71,7 +71,7 @@ final class ClientCaller implements Caller {
         sending = true;
         for (; owed > 0 && running; owed--) {
             long sentNanos = measuring && sent % stride == 0 ? System.nanoTime() : 0;
-            int key = Tally.key(seed, sent++, counters.size());
+            int key = CallMath.key(seed, sent++, counters.size());
             var _ = client.future(counters.get(key).increment(payload))
                     .whenComplete((count, _) -> answered(count, key, sentNanos));
         }
@@ -84,10 +84,10 @@ final class ClientCaller implements Caller {
             failed++;
             running = false;
         } else {
-            checksum += Tally.term(key, count);
+            checksum += CallMath.term(key, count);
         }
         if (sentNanos != 0) {
-            latencies.merge(Tally.bucket(System.nanoTime() - sentNanos), 1L, Long::sum);
+            latencies.merge(CallMath.bucket(System.nanoTime() - sentNanos), 1L, Long::sum);
         }
         send(1);
     }

@@ -1,8 +1,6 @@
 package dev.vatline.bench.calls;
 
 import dev.vatline.bench.load.Figures;
-import dev.vatline.bench.load.Mix;
-import dev.vatline.bench.load.Zipf;
 import java.util.List;
 
 /**
@@ -10,8 +8,6 @@ import java.util.List;
  * counter's final count. A checksum of the answers then shows that each counter gave out 1 to its count, once each.
  */
 final class Tally {
-    private static final int LATENCY_BITS = 8;
-
     private final long[] expected;
     private long checksum;
     private long unanswered;
@@ -21,23 +17,9 @@ final class Tally {
         expected = new long[objects];
     }
 
-    static int key(long seed, long call, int objects) {
-        return Zipf.over(objects).rank(Mix.of(seed, call));
-    }
-
-    static long term(int key, long count) {
-        return Mix.of(key, count);
-    }
-
-    /** A time rounded up by less than one percent. */
-    static long bucket(long nanos) {
-        long step = Math.max(1, Long.highestOneBit(Math.max(1, nanos)) >> (LATENCY_BITS - 1));
-        return (Math.max(0, nanos) / step + 1) * step;
-    }
-
     void add(long seed, Caller.Progress progress) {
         for (long call = 0; call < progress.sent(); call++) {
-            expected[key(seed, call, expected.length)]++;
+            expected[CallMath.key(seed, call, expected.length)]++;
         }
         checksum += progress.checksum();
         unanswered += progress.sent() - progress.answered();
@@ -50,7 +32,7 @@ final class Tally {
         for (int key = 0; key < expected.length; key++) {
             wrongCounters += counts.get(key) == expected[key] ? 0 : 1;
             for (long count = 1; count <= expected[key]; count++) {
-                expectedChecksum += term(key, count);
+                expectedChecksum += CallMath.term(key, count);
             }
         }
         figures.checkEqual(0, unanswered, "calls with no answer");

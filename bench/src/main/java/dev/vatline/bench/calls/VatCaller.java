@@ -54,12 +54,12 @@ final class VatCaller extends Durable<CallerSteps> implements Caller, CallerStep
     public void answered(Promise<Long> count, int key, long sentNanos) {
         answered++;
         if (count.succeeded()) {
-            checksum += Tally.term(key, count.get());
+            checksum += CallMath.term(key, count.get());
         } else {
             failed++;
         }
         if (sentNanos != 0) {
-            long bucket = Tally.bucket(System.nanoTime() - sentNanos);
+            long bucket = CallMath.bucket(System.nanoTime() - sentNanos);
             latencies.put(bucket, latencies.getOrDefault(bucket, 0L) + 1);
         }
         if (running) {
@@ -88,7 +88,7 @@ final class VatCaller extends Durable<CallerSteps> implements Caller, CallerStep
 
     private void call() {
         long sentNanos = measuring && sent % stride == 0 ? System.nanoTime() : 0;
-        int key = Tally.key(seed, sent++, objects);
+        int key = CallMath.key(seed, sent++, objects);
         Promise<Long> count = Objects.requireNonNull(counters.get(key)).increment(new byte[Counter.PAYLOAD_BYTES]);
         after(count).answered(count, key, sentNanos);
     }

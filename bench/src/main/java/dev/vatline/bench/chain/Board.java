@@ -14,8 +14,11 @@ import java.util.List;
 interface Board extends Remote {
     int MOST_GENERATORS = 1000;
 
+    /** With {@code isPerCall}, the value is for one node and one second, and has yet to be divided by the calls. */
+    record Figure(String key, double value, boolean isPerCall) {}
+
     /** What one generator brings. Its histograms are {@linkplain dev.vatline.bench.load.Latencies#encode encoded}. */
-    record Report(Ledger ledger, double callsPerSecond, long held, List<byte[]> histograms, List<Costs.Figure> costs) {
+    record Report(Ledger ledger, double callsPerSecond, long held, List<byte[]> histograms, List<Figure> costs) {
         static final Report NOTHING = new Report(Ledger.EMPTY, 0, 0, List.of(), List.of());
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.bench.chain;
 
+import dev.vatline.bench.chain.Board.Figure;
 import dev.vatline.cluster.Inspector;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
@@ -12,8 +13,6 @@ import java.util.function.ToLongFunction;
 
 /** What the nodes spend while a run is measured, by their own reports. One that misses a reading is left out. */
 final class Costs {
-    /** With {@code isPerCall}, the value is for one node and one second, and has yet to be divided by the calls. */
-    record Figure(String key, double value, boolean isPerCall) {}
 
     private record Readings(NodeReport first, NodeReport last) {
         long millis() {

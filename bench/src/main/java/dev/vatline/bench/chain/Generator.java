@@ -1,5 +1,7 @@
 package dev.vatline.bench.chain;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
@@ -60,7 +62,9 @@ final class Generator {
                 .toList();
         terms = settings + ", " + share.generators() + " generators, " + layout.stations.size() + " vats";
         boardName = "bench/" + share.run() + "/board";
-        board = client.getOrCreate(boardName, Board.class, Blueprint.of(Board.Saved.class, share.generators(), terms));
+        BENCH.deploy(client);
+        board = client.getOrCreate(
+                boardName, Board.class, BENCH.blueprint(Board.Saved.class, share.generators(), terms));
     }
 
     /** @param operator how to ask the nodes what they have spent */
@@ -159,7 +163,7 @@ final class Generator {
         progress.accept("creating " + numbers.size() + " of " + layout.stations.size() + " vats");
         Plan plan = layout.plan;
         stations = Results.each(client, numbers, number -> {
-            Blueprint station = Blueprint.of(StationVat.class, plan, number);
+            Blueprint station = BENCH.blueprint(StationVat.class, plan, number);
             return Promise.of(client.create(
                     plan.nameOf(number),
                     Station.class,

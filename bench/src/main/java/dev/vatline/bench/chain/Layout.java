@@ -53,12 +53,12 @@ final class Layout {
 
     /** An account from the whole cluster, by Zipf's law. */
     int account(long random) {
-        return stations.get(Zipf.over(stations.size()).rank(random));
+        return stations.get(Zipf.rank(stations.size(), random));
     }
 
     /** An account from one region, by Zipf's law. */
     int accountIn(int region, long random) {
-        return plan.station(region, Zipf.over(plan.stationsIn(region)).rank(Mix.of(region, random)));
+        return plan.station(region, Zipf.rank(plan.stationsIn(region), Mix.of(region, random)));
     }
 
     /** Each node's first kernel, then each node's second, and so on: the next kernel is on another machine. */

@@ -1,5 +1,7 @@
 package dev.vatline.bench.hog;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.Nodes;
@@ -58,12 +60,14 @@ public final class HogBench {
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
-            try (Client client = Client.connect(options);
-                    BystanderProcess bystanders = new BystanderProcess(cluster)) {
-                var _ = client.ended().thenRun(bystanders::close);
-                var bench = new HogBench(
-                        settings, new Sty(cluster, options, client, caps.valueBytes(), settings.seed), progress);
-                return Nodes.whileAlive(cluster, client, () -> bench.measure(bystanders));
+            try (Client client = Client.connect(options)) {
+                BENCH.deploy(client);
+                try (BystanderProcess bystanders = new BystanderProcess(cluster)) {
+                    var _ = client.ended().thenRun(bystanders::close);
+                    var bench = new HogBench(
+                            settings, new Sty(cluster, options, client, caps.valueBytes(), settings.seed), progress);
+                    return Nodes.whileAlive(cluster, client, () -> bench.measure(bystanders));
+                }
             }
         }
     }

@@ -53,8 +53,9 @@ final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
 
     @Override
     public Promise<Integer> computeMore(int done, int turns, int micros) {
-        for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < micros * 1000L; ) {
-            Thread.onSpinWait();
+        long endNanos = System.nanoTime() + micros * 1000L;
+        while (System.nanoTime() - endNanos < 0) {
+            // Using the processor is the point.
         }
         return done + 1 < turns ? later().computeMore(done + 1, turns, micros) : Promise.of(turns);
     }

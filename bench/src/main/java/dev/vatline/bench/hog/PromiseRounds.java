@@ -1,5 +1,7 @@
 package dev.vatline.bench.hog;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -24,9 +26,9 @@ final class PromiseRounds implements Runnable {
 
     PromiseRounds(Sty sty) {
         this.sty = sty;
-        promisers = vats(PROMISERS_PER_KERNEL * sty.kernels, Promiser.class, Blueprint.of(Promiser.Saved.class));
-        watchers = vats(WATCHERS_PER_KERNEL * sty.kernels, Watcher.class, Blueprint.of(Promiser.SavedWatcher.class));
-        counter = vats(1, Counter.class, Blueprint.of(Counter.Saved.class)).getFirst();
+        promisers = vats(PROMISERS_PER_KERNEL * sty.kernels, Promiser.class, BENCH.blueprint(Promiser.Saved.class));
+        watchers = vats(WATCHERS_PER_KERNEL * sty.kernels, Watcher.class, BENCH.blueprint(Promiser.SavedWatcher.class));
+        counter = vats(1, Counter.class, BENCH.blueprint(Counter.Saved.class)).getFirst();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.vatline.bench.hog;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
@@ -46,7 +47,7 @@ final class Sty {
         kernels = client.clusterMap().kernels().size();
         farKernel = kernels - 1;
         sink = client.await(client.create(
-                "sink", Sink.class, Blueprint.of(Sink.Saved.class, seed).onKernel(farKernel)));
+                "sink", Sink.class, BENCH.blueprint(Sink.Saved.class, seed).onKernel(farKernel)));
     }
 
     /** A number by which the sink tells one sender from the others. */
@@ -56,7 +57,9 @@ final class Sty {
 
     Hog hog(String name, int kernel) {
         return client.create(
-                name, Hog.class, Blueprint.of(HogVat.class, seed, newProducer()).onKernel(kernel));
+                name,
+                Hog.class,
+                BENCH.blueprint(HogVat.class, seed, newProducer()).onKernel(kernel));
     }
 
     List<Hog> hogs(int count, IntUnaryOperator kernel) {

@@ -1,32 +1,41 @@
 package dev.vatline.bench.load;
 
-import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-
-/** Ranks from zero, where rank k comes up in proportion to 1 / (k + 1)^0.99. */
+/**
+ * Ranks from zero, where rank k comes up in proportion to 1 / (k + 1)^0.99. A deployed vat can keep no table between turns,
+ * so this draws by rejection-inversion (Hörmann and Derflinger), which is exact and needs none.
+ */
 public final class Zipf {
     private static final double EXPONENT = 0.99;
-    private static final Map<Integer, Zipf> BY_SIZE = new ConcurrentHashMap<>();
+    private static final double LEAST_AREA = acceptedFrom(1);
 
-    private final double[] cumulative;
+    /** A point that is no further below its rank is always accepted. */
+    private static final double SURE_DISTANCE = 2 - pointAt(acceptedFrom(2));
 
-    private Zipf(int size) {
-        cumulative = new double[size];
-        double sum = 0;
-        for (int rank = 0; rank < size; rank++) {
-            sum += StrictMath.pow(rank + 1.0, -EXPONENT);
-            cumulative[rank] = sum;
+    private Zipf() {}
+
+    public static int rank(int size, long random) {
+        double range = area(size + 0.5) - LEAST_AREA;
+        for (long draw = random; ; draw = Mix.of(draw, 0)) {
+            double area = LEAST_AREA + Mix.unit(draw) * range;
+            double point = pointAt(area);
+            int nearest = Math.clamp(Math.round(point), 1, size);
+            if (nearest - point <= SURE_DISTANCE || area >= acceptedFrom(nearest)) {
+                return nearest - 1;
+            }
         }
     }
 
-    public static Zipf over(int size) {
-        Zipf known = BY_SIZE.get(size);
-        return known == null ? BY_SIZE.computeIfAbsent(size, Zipf::new) : known;
+    /** Of the area around a whole number, the part from here on equals its weight. */
+    private static double acceptedFrom(int number) {
+        return area(number + 0.5) - StrictMath.pow(number, -EXPONENT);
     }
 
-    public int rank(long random) {
-        int found = Arrays.binarySearch(cumulative, Mix.unit(random) * cumulative[cumulative.length - 1]);
-        return found < 0 ? -found - 1 : found;
+    /** The integral of the weight. */
+    private static double area(double point) {
+        return StrictMath.pow(point, 1 - EXPONENT) / (1 - EXPONENT);
+    }
+
+    private static double pointAt(double area) {
+        return StrictMath.pow(area * (1 - EXPONENT), 1 / (1 - EXPONENT));
     }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.bench.move;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.OpenLoop;
@@ -69,6 +70,7 @@ public final class MoveBench {
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(
                         cluster.clientOptions(cluster.regions().getFirst()).onKernel(0))) {
+            BENCH.deploy(client);
             progress.accept("saving " + settings.mebibytes + " MiB");
             return new MoveBench(settings, client).measure(progress);
         }
@@ -131,8 +133,8 @@ public final class MoveBench {
     }
 
     private Depot depot(String name, int kernel, int size) {
-        Depot depot = client.await(
-                client.create(name, Depot.class, Blueprint.of(Depot.Saved.class).onKernel(kernel)));
+        Depot depot = client.await(client.create(
+                name, Depot.class, BENCH.blueprint(Depot.Saved.class).onKernel(kernel)));
         for (int from = 0; from < size; from += ROWS_PER_TURN) {
             client.await(depot.fill(from, Math.min(size, from + ROWS_PER_TURN)), PATIENCE);
         }

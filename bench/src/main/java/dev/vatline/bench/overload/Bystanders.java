@@ -1,6 +1,7 @@
 package dev.vatline.bench.overload;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.calls.Counter;
 import dev.vatline.bench.load.Latencies;
@@ -33,7 +34,7 @@ public final class Bystanders {
                 kernel -> Promise.of(client.create(
                         "bystander-" + kernel,
                         Counter.class,
-                        Blueprint.of(Counter.Saved.class).onKernel(kernel))));
+                        BENCH.blueprint(Counter.Saved.class).onKernel(kernel))));
     }
 
     /** The times of the calls to each kernel when nothing else goes on, after as long again to warm up. */

@@ -1,6 +1,7 @@
 package dev.vatline.bench.overload;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
@@ -64,6 +65,7 @@ public final class OverloadBench {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options);
                     Client outsider = Client.connect(options)) {
+                BENCH.deploy(client);
                 var _ = client.ended().thenRun(outsider::abort);
                 var bench = new OverloadBench(settings, cluster, client, progress);
                 return Nodes.whileAlive(cluster, client, () -> bench.measure(new Bystanders(outsider)));
@@ -73,11 +75,11 @@ public final class OverloadBench {
 
     private Figures measure(Bystanders bystanders) {
         Dam dam = client.await(
-                client.create("dam", Dam.class, Blueprint.of(Dam.Saved.class).onKernel(1)));
+                client.create("dam", Dam.class, BENCH.blueprint(Dam.Saved.class).onKernel(1)));
         Sink sink = client.await(client.create(
                 "sink",
                 Sink.class,
-                Blueprint.of(Sink.Saved.class, settings.seed).onKernel(2)));
+                BENCH.blueprint(Sink.Saved.class, settings.seed).onKernel(2)));
         List<Producer> producers = makeProducers(dam);
         Latencies calm = merged(bystanders.alone(settings.calm));
 
@@ -112,7 +114,7 @@ public final class OverloadBench {
                 number -> Promise.of(client.create(
                         "producer-" + number,
                         Producer.class,
-                        Blueprint.of(Producer.Saved.class, dam, settings.seed, number)
+                        BENCH.blueprint(Producer.Saved.class, dam, settings.seed, number)
                                 .onKernel(0))));
     }
 

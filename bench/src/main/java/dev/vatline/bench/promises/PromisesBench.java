@@ -1,6 +1,7 @@
 package dev.vatline.bench.promises;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Footprint;
@@ -43,8 +44,8 @@ public final class PromisesBench {
 
     private PromisesBench(Client client, long seed) {
         this.client = client;
-        decider = client.await(client.create("decider", Decider.class, Blueprint.of(Decider.Saved.class)));
-        holder = client.await(client.create("holder", Holder.class, Blueprint.of(Holder.Saved.class, decider)));
+        decider = client.await(client.create("decider", Decider.class, BENCH.blueprint(Decider.Saved.class)));
+        holder = client.await(client.create("holder", Holder.class, BENCH.blueprint(Holder.Saved.class, decider)));
         firstId = Mix.of(seed, 0) >>> 40;
     }
 
@@ -58,6 +59,7 @@ public final class PromisesBench {
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
+            BENCH.deploy(client);
             return Nodes.whileAlive(
                     cluster, client, () -> new PromisesBench(client, seed).measure(cluster, count, progress));
         }

@@ -1,6 +1,7 @@
 package dev.vatline.bench.recover;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.calls.Counter;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
@@ -92,7 +93,7 @@ final class Callers implements AutoCloseable {
                 client.getOrCreate(
                         "callers",
                         Counter.class,
-                        Blueprint.of(Counter.Saved.class).onKernel(kernel)));
+                        BENCH.blueprint(Counter.Saved.class).onKernel(kernel)));
     }
 
     private static void awaitJoined(Member member) {

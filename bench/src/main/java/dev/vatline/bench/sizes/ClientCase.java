@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class ClientCase {
 
     static void run(Trial trial) {
         Adder adder = trial.create(
-                "adder", Adder.class, Blueprint.of(Adder.Saved.class, 0).onKernel(1));
+                "adder", Adder.class, BENCH.blueprint(Adder.Saved.class, 0).onKernel(1));
         List<Long> totals = new ArrayList<>();
         trial.time(
                 "burst",

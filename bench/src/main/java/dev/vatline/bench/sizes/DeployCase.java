@@ -1,5 +1,7 @@
 package dev.vatline.bench.sizes;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -39,7 +41,7 @@ final class DeployCase {
                 .mapToObj(kernel -> trial.create(
                         "bystander" + kernel,
                         Adder.class,
-                        Blueprint.of(Adder.Saved.class, 0).onKernel(kernel)))
+                        BENCH.blueprint(Adder.Saved.class, 0).onKernel(kernel)))
                 .toList();
         trial.time("upgrade", () -> {
             watch(trial, bystanders, desk.deploy(program, second, FrontDesk.Intent.UPGRADE, Optional.empty()));

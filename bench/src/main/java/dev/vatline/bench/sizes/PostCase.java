@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -19,7 +20,7 @@ final class PostCase {
     private PostCase() {}
 
     static void run(Trial trial) {
-        trial.create("adder", Adder.class, Blueprint.of(Adder.Saved.class, 0).onKernel(1));
+        trial.create("adder", Adder.class, BENCH.blueprint(Adder.Saved.class, 0).onKernel(1));
         HttpRequest.Builder plain = HttpRequest.newBuilder(
                         trial.cluster().nodes().getFirst().web().resolve("/call"))
                 .header("Authorization", Web.authorization(trial.cluster()))

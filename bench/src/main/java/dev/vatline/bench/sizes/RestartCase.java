@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.bench.load.Results;
@@ -21,7 +22,7 @@ final class RestartCase {
         List<Adder> adders = trial.each(
                 trial.scaled(VATS),
                 number -> Promise.of(trial.client()
-                        .create(trial.name("" + number), Adder.class, Blueprint.of(Adder.Saved.class, number))));
+                        .create(trial.name("" + number), Adder.class, BENCH.blueprint(Adder.Saved.class, number))));
         Shelf shelf = TableCase.shelf(trial);
         TableCase.inTurns(trial, rows, shelf::put);
         trial.put("disk_mib", Nodes.diskBytes(cluster.leaderOf(1)) / 1048576.0);

@@ -1,5 +1,7 @@
 package dev.vatline.bench.sizes;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.client.Client;
@@ -72,6 +74,7 @@ public final class SizesBench {
         for (int round = 0; round <= settings.warmUps; round++) {
             double scale = round == settings.warmUps ? settings.scale : Math.min(1, settings.scale);
             try (Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
+                BENCH.deploy(client);
                 run(chosen, new Trial(chosen, round, scale, settings.seed, cluster, client, figures));
             }
             Nodes.checkAtRest(cluster, figures);

@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -32,7 +33,7 @@ final class SocketCase implements WebSocket.Listener {
     private SocketCase() {}
 
     static void run(Trial trial) {
-        trial.create("adder", Adder.class, Blueprint.of(Adder.Saved.class, 0).onKernel(1));
+        trial.create("adder", Adder.class, BENCH.blueprint(Adder.Saved.class, 0).onKernel(1));
         SocketCase caller = new SocketCase();
         URI address = URI.create("wss://" + trial.cluster().nodes().getFirst().webAddress() + "/rpc");
         try (HttpClient http = Web.client(trial.cluster())) {

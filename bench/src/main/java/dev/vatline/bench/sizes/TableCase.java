@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -30,7 +31,7 @@ final class TableCase {
         return trial.create(
                 "shelf",
                 Shelf.class,
-                Blueprint.of(Shelf.Saved.class, trial.seed()).onKernel(1));
+                BENCH.blueprint(Shelf.Saved.class, trial.seed()).onKernel(1));
     }
 
     /** Covers numbers from zero with calls of one turn each. */

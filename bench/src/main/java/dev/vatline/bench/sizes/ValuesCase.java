@@ -1,9 +1,9 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
-import dev.vatline.api.Durable;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
-import dev.vatline.api.Remote;
+import dev.vatline.bench.sizes.Mirror.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,37 +15,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Large values, from the client to a vat on another node and back, a few at a time. The scale multiplies their size. */
-public final class ValuesCase {
+final class ValuesCase {
     private static final int IN_FLIGHT = 4;
-
-    /** One item of a large list. */
-    public record Line(long account, long cents, String note) {}
-
-    /** Returns what it is sent. */
-    public interface Mirror extends Remote {
-        Promise<byte[]> bytes(byte[] value);
-
-        Promise<List<Line>> lines(List<Line> value);
-    }
-
-    /** A mirror in a vat. */
-    public static final class Saved extends Durable<Void> implements Mirror {
-        @Override
-        public Promise<byte[]> bytes(byte[] value) {
-            return Promise.of(value);
-        }
-
-        @Override
-        public Promise<List<Line>> lines(List<Line> value) {
-            return Promise.of(value);
-        }
-    }
 
     private ValuesCase() {}
 
     static void run(Trial trial) {
-        Mirror mirror =
-                trial.create("mirror", Mirror.class, Blueprint.of(Saved.class).onKernel(1));
+        Mirror mirror = trial.create(
+                "mirror", Mirror.class, BENCH.blueprint(Mirror.Saved.class).onKernel(1));
         SplittableRandom random = new SplittableRandom(trial.seed());
         reflect(trial, "64k", 500, () -> bytes(random, trial.scaled(64 << 10)), mirror::bytes);
         reflect(trial, "1m", 50, () -> bytes(random, trial.scaled(1 << 20)), mirror::bytes);

@@ -1,6 +1,7 @@
 package dev.vatline.bench.sizes;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -26,7 +27,7 @@ final class VatsCase {
                 () -> trial.each(
                         count,
                         number -> Promise.of(client.create(
-                                names.get(number), Adder.class, Blueprint.of(Adder.Saved.class, number)))));
+                                names.get(number), Adder.class, BENCH.blueprint(Adder.Saved.class, number)))));
         trial.time("look_up", () -> {
             List<Long> totals = trial.each(
                     count,

@@ -1,6 +1,7 @@
 package dev.vatline.bench.soak;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Results;
@@ -112,7 +113,7 @@ final class Jobs {
     /** A vat ends while it holds another's promise, and the resolver of one that another vat waits for. */
     private void endVat() {
         String name = "passing-" + number + "-" + vats++;
-        Trader passing = client.create(name, Trader.class, Blueprint.of(TraderVat.class));
+        Trader passing = client.create(name, Trader.class, BENCH.blueprint(TraderVat.class));
         var _ = passing.ask(any().pledge(Fate.KEPT, random.nextLong(longestWaitMillis)), 0, FOR_EVER_MILLIS);
         Promise<Long> waiting = any().ask(passing.pledge(Fate.KEPT, FOR_EVER_MILLIS), 0, FOR_EVER_MILLIS);
         outcomes.expect("a wait for a vat that ends", client.future(waiting), DROPPED, "VatEnded");

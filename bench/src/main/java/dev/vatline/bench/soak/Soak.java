@@ -1,6 +1,7 @@
 package dev.vatline.bench.soak;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.chaos.fault.Fault;
 import dev.vatline.bench.chaos.fault.FaultKind;
@@ -127,13 +128,14 @@ public final class Soak {
 
     private void createTraders() {
         Client founder = connect("founder", cluster.regions().getFirst());
+        BENCH.deploy(founder);
         List<Trader> traders = Results.each(
                 founder,
                 IntStream.range(0, names.size()).boxed().toList(),
                 number -> Promise.of(founder.create(
                         names.get(number),
                         Trader.class,
-                        Blueprint.of(TraderVat.class).onKernel(number / TRADERS_PER_KERNEL))));
+                        BENCH.blueprint(TraderVat.class).onKernel(number / TRADERS_PER_KERNEL))));
         Results.each(founder, traders, trader -> trader.meet(traders));
     }
 

@@ -1,6 +1,7 @@
 package dev.vatline.bench.surge;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.calls.Counter;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
@@ -26,7 +27,7 @@ record Gun(Supplier<CompletableFuture<?>> volley, LongSupplier right) {
         Source source = client.await(client.create(
                 "source-" + number,
                 Source.class,
-                Blueprint.of(Source.Saved.class, counters(client, number, targetKernel))
+                BENCH.blueprint(Source.Saved.class, counters(client, number, targetKernel))
                         .onKernel(kernel)));
         return new Gun(
                 () -> client.future(source.fire(VOLLEY_CALLS)), () -> client.await(source.right(), Results.PATIENCE));
@@ -54,7 +55,7 @@ record Gun(Supplier<CompletableFuture<?>> volley, LongSupplier right) {
         Counter first = client.create(
                 "counters-" + number,
                 Counter.class,
-                Blueprint.of(Counter.Saved.class).onKernel(kernel));
+                BENCH.blueprint(Counter.Saved.class).onKernel(kernel));
         return Stream.generate(first::sibling).limit(COUNTERS).toList().stream()
                 .map(client::await)
                 .toList();

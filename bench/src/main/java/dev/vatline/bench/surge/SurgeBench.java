@@ -1,5 +1,7 @@
 package dev.vatline.bench.surge;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.Nodes;
@@ -64,6 +66,7 @@ public final class SurgeBench {
             for (int number = 0; number < (settings.fromClients ? SOURCE_CLIENTS : 1); number++) {
                 clients.add(Client.connect(cluster.clientOptions("eu").onKernel(number % TARGET_KERNEL)));
             }
+            BENCH.deploy(clients.getFirst());
             bench.arm(clients);
             return Nodes.whileAlive(cluster, clients.getFirst(), () -> bench.measure(cluster));
         } finally {

@@ -16,10 +16,10 @@ class TallyTest {
         long[] counts = new long[OBJECTS];
         long checksum = 0;
         for (int call = 0; call < CALLS; call++) {
-            int key = Tally.key(5, call, OBJECTS);
+            int key = CallMath.key(5, call, OBJECTS);
             boolean last = call == CALLS - 1;
             counts[key] += last ? ranTimes : 1;
-            checksum += Tally.term(key, counts[key] + (last ? errorInAnswer : 0));
+            checksum += CallMath.term(key, counts[key] + (last ? errorInAnswer : 0));
         }
         Tally tally = new Tally(OBJECTS);
         tally.add(5, new Caller.Progress(CALLS, CALLS, 0, checksum));

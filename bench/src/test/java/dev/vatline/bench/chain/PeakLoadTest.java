@@ -1,9 +1,9 @@
 package dev.vatline.bench.chain;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.Results;
@@ -51,6 +51,7 @@ class PeakLoadTest {
     void theLedgersBalanceAndOneStrayCallUpsetsThem() {
         World world = World.plan().seed(5).nodesPerRegion(1).replicas(1).start();
         Client client = world.client("east");
+        BENCH.deploy(client);
         Plan plan = new Plan("test", 5, List.of(1, 1, 1), 3);
         List<Integer> numbers = IntStream.range(0, 9).boxed().toList();
         List<Station> stations = Results.each(
@@ -59,7 +60,7 @@ class PeakLoadTest {
                 number -> Promise.of(client.create(
                         plan.nameOf(number),
                         Station.class,
-                        Blueprint.of(StationVat.class, plan, number).onKernel(plan.regionOf(number)))));
+                        BENCH.blueprint(StationVat.class, plan, number).onKernel(plan.regionOf(number)))));
         List<Desk> desks = Results.each(client, stations, station -> Promise.of(station.open(numbers)));
 
         Results.each(client, desks, desk -> desk.keep(30, Duration.ofSeconds(10)));

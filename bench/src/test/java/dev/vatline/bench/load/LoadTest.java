@@ -3,6 +3,7 @@ package dev.vatline.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,11 +11,20 @@ class LoadTest {
     @Test
     void zipfFollowsItsLaw() {
         int[] counts = new int[1000];
-        IntStream.range(0, 500_000).forEach(draw -> counts[Zipf.over(1000).rank(Mix.of(1, draw))]++);
+        IntStream.range(0, 500_000).forEach(draw -> counts[Zipf.rank(1000, Mix.of(1, draw))]++);
 
         assertThat(counts[0] / 500_000.0).isCloseTo(0.1294, withinPercentage(2));
         assertThat((double) counts[0] / counts[9]).isCloseTo(Math.pow(10, 0.99), withinPercentage(5));
         assertThat(counts).doesNotContain(0);
+        double[] weights = IntStream.rangeClosed(1, 1000)
+                .mapToDouble(rank -> Math.pow(rank, -0.99))
+                .toArray();
+        double scale = 500_000 / DoubleStream.of(weights).sum();
+        double chiSquared = IntStream.range(0, 1000)
+                .mapToDouble(rank -> Math.pow(counts[rank] - weights[rank] * scale, 2) / (weights[rank] * scale))
+                .sum();
+        // Its mean is 999, and its standard deviation 45.
+        assertThat(chiSquared).isLessThan(1150);
     }
 
     @Test

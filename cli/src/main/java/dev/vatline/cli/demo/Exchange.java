@@ -1,6 +1,7 @@
 package dev.vatline.cli.demo;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
+
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -32,11 +33,14 @@ final class Exchange {
     Exchange(LocalCluster cluster, Client client) {
         this.cluster = cluster;
         this.client = client;
+        EXAMPLES.deploy(client);
         for (Site site : Site.ROUTE) {
             banks.put(
                     site.name(),
                     client.create(
-                            site.name(), Bank.class, Blueprint.of(Branch.class).onKernel(site.kernel())));
+                            site.name(),
+                            Bank.class,
+                            EXAMPLES.blueprint(Branch.class).onKernel(site.kernel())));
         }
         banks.replaceAll((_, bank) -> awaitReference(bank));
         IntStream.range(1, Site.ROUTE.size())

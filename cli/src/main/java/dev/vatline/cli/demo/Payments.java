@@ -1,5 +1,7 @@
 package dev.vatline.cli.demo;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -77,7 +79,7 @@ final class Payments {
         narrator.say("An employer's vat in asia is handed a promise for an account in us, and pays a wage into it.");
         Account funds = exchange.bank("taipei").open("acme");
         exchange.deposit(funds, 9000_00);
-        Blueprint employer = Blueprint.of(Employer.class, funds, 3000_00L).inRegion("asia");
+        Blueprint employer = EXAMPLES.blueprint(Employer.class, funds, 3000_00L).inRegion("asia");
         Payroll payroll = exchange.client().create("acme", Payroll.class, employer);
         Account dan = exchange.bank("denver").open("dan");
         exchange.deposit(dan, 1_00);

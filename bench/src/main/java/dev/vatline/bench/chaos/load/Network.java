@@ -1,6 +1,7 @@
 package dev.vatline.bench.chaos.load;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.api.Promise;
 import dev.vatline.bench.chaos.program.Account;
 import dev.vatline.bench.chaos.program.Bank;
@@ -58,7 +59,7 @@ record Network(String vatPrefix, List<Branch> branches) {
                 .map(branch -> client.create(
                         vatOf(branch),
                         Bank.class,
-                        Blueprint.of(RecordingBank.class, branch.name()).onKernel(branch.kernel())))
+                        BENCH.blueprint(RecordingBank.class, branch.name()).onKernel(branch.kernel())))
                 .toList()
                 .stream()
                 .map(bank -> client.await(bank, PATIENCE))

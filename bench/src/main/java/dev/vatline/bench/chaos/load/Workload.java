@@ -1,5 +1,7 @@
 package dev.vatline.bench.chaos.load;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.oracle.Step;
@@ -41,6 +43,7 @@ public final class Workload implements AutoCloseable {
                     .filter(seat -> everyRegion || seat.region().equals(home))
                     .toList();
             network = Network.over(map, prefix, random);
+            BENCH.deploy(client);
             network.build(client, founder);
         }
         try {
