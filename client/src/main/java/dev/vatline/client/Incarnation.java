@@ -158,12 +158,6 @@ final class Incarnation implements Line.Owner {
 
     @Override
     public void opened() {
-        if (!resuming && route.chosen() != route.kernel()) {
-            // The kernel has been merged into its heir. An incarnation's names carry the number of the kernel where it
-            // began, so start a new one. The old one, if it began at all, was never confirmed to this client.
-            route.use(route.kernel());
-            incarnation++;
-        }
         attached = false;
         mayExist = true;
         previews.connectionOpened();
@@ -227,11 +221,6 @@ final class Incarnation implements Line.Owner {
                     line.reopen();
                     return;
                 }
-                case ToClient.Merged merged -> {
-                    route.learn(merged);
-                    line.reopen();
-                    return;
-                }
                 case ToClient.Ended(ToClient.Cause cause, String reason) -> {
                     endedByKernel(cause, reason);
                     return;
@@ -266,8 +255,8 @@ final class Incarnation implements Line.Owner {
             case Event.Collected(long object) -> scope.exports.forget(object);
             case Event.Published(String label, long object) -> scope.exports.inherit(label, object);
             case Event.Lease lease -> {
-                leases.add(route.chosen(), lease);
-                scope.host.claim.kernelName = Names.host(route.chosen());
+                leases.add(route.kernel(), lease);
+                scope.host.claim.kernelName = Names.host(route.kernel());
                 ready.complete(null);
             }
         }
@@ -311,12 +300,13 @@ final class Incarnation implements Line.Owner {
 
     /** Ends the session that the kernel being given up may have started, through a second {@code Session} with its identity. */
     private void leaveBehind() {
-        Incarnation former = new Incarnation(options.onKernel(route.kernel()), environment);
+        Incarnation former = new Incarnation(options, environment);
         former.name = name;
         former.incarnation = incarnation;
         former.openedMillis = openedMillis;
         former.mayExist = true;
         former.route.learn(route.map());
+        former.route.use(route.kernel());
         former.line.dial();
         former.ticker.again(false);
         former.leave();

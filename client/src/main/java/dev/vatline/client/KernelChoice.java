@@ -2,7 +2,6 @@ package dev.vatline.client;
 
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.wire.session.ToClient;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,9 +17,6 @@ final class KernelChoice {
     private volatile @Nullable ClusterMap map;
     private volatile int kernel = NO_KERNEL;
 
-    /** The last merge that a kernel has told of. The map lacks it while its leader cannot be reached. */
-    private volatile ToClient.@Nullable Merged merged;
-
     private @Nullable Address hint;
     private @Nullable Long fingerprint;
     private int attempt;
@@ -35,19 +31,7 @@ final class KernelChoice {
         return Objects.requireNonNull(map, "no node has answered yet");
     }
 
-    /** The kernel that has the session: the chosen one, or its heir. */
     int kernel() {
-        ClusterMap known = map;
-        if (known == null) {
-            return kernel;
-        }
-        int holder = known.successorOf(kernel);
-        ToClient.Merged told = merged;
-        return told != null && told.kernel() == holder ? known.successorOf(told.heir()) : holder;
-    }
-
-    /** The kernel that the session began in, whose number is in the names that it makes. */
-    int chosen() {
         return kernel;
     }
 
@@ -71,16 +55,8 @@ final class KernelChoice {
         }
     }
 
-    void learn(ToClient.Merged merge) {
-        if (merge.heir() < map().kernels().size()) {
-            merged = merge;
-            attempt = 0;
-            hint = null;
-        }
-    }
-
     void use(int chosen) {
-        kernel = chosen;
+        kernel = map().successorOf(chosen);
         attempt = 0;
         hint = null;
     }
@@ -90,7 +66,7 @@ final class KernelChoice {
     String choose(int answeringNode) {
         Integer wanted = options.kernel();
         if (wanted != null) {
-            use(wanted);
+            use(map().destinationOf(wanted));
             int count = map().kernels().size();
             return wanted < count ? null : "there is no kernel " + wanted + ": the cluster has " + count;
         }
@@ -100,7 +76,7 @@ final class KernelChoice {
         if (seats.isEmpty() && options.region() != null) {
             return "there is no region \"" + region + "\": the cluster has " + map().regions();
         }
-        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().liveKernels() : seats;
+        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().openKernels() : seats;
         use(choices.get(random.nextInt(choices.size())).kernel());
         return null;
     }
@@ -179,14 +155,15 @@ final class KernelChoice {
     /** If a region's kernels have all been retired, their heirs serve its clients. */
     private List<ClusterMap.Seat> seatsIn(String region) {
         ClusterMap known = map();
-        List<ClusterMap.Seat> seats = known.liveKernels().stream()
+        List<ClusterMap.Seat> seats = known.openKernels().stream()
                 .filter(seat -> seat.region().equals(region))
                 .toList();
         return !seats.isEmpty()
                 ? seats
-                : known.retirees().keySet().stream()
-                        .filter(retired -> known.kernel(retired).region().equals(region))
-                        .map(retired -> known.kernel(known.successorOf(retired)))
+                : known.kernels().stream()
+                        .filter(seat -> known.isReplaced(seat.kernel())
+                                && known.regionWhenOpen(seat.kernel()).equals(region))
+                        .map(seat -> known.kernel(known.destinationOf(seat.kernel())))
                         .distinct()
                         .toList();
     }

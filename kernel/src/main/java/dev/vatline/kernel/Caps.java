@@ -63,7 +63,7 @@ public record Caps(
         return nodeBytes / 580;
     }
 
-    /** How many seams a move or a merge may hand over. They all go in one step, which takes a few seconds at the most. */
+    /** How many seams a move may hand over. They all go in one step, which takes a few seconds at the most. */
     public long seamsAtOnce() {
         return Math.min(500_000, nodeBytes / 1000);
     }

@@ -119,18 +119,11 @@ public interface Kernel {
     /** Asks the directory to move a few more of this kernel's vats to some of these kernels, since it is to be retired. */
     void askToEmpty(List<Integer> targets);
 
-    /**
-     * Gives all that this kernel has to its heir, as soon as it has no vats. It is safe to repeat, and cannot be undone.
-     *
-     * @param kernels every kernel that has not been abandoned or retired. None may be added, or merged, until this is done.
-     */
-    void mergeInto(int heir, List<Integer> kernels);
+    /** Whether it has no vat, and no part in any vat's move. That may not have committed yet. */
+    boolean isEmptied();
 
-    /** How far this kernel's merge has got. That state may not have committed yet. */
-    MergeProgress mergeProgress();
-
-    /** Says that another kernel has stopped for good, and whether its merge was {@link MergeProgress#DONE_WITH_STRANDED}. */
-    void retired(int kernel, int heir, boolean hasStranded);
+    /** Says that a kernel's number stands for another kernel, and whether frames were ever stranded under that number. */
+    void alias(int kernel, int heir, boolean hasStranded);
 
     /** The moves of vats, from here or to here, that this kernel has not finished with. */
     List<VatMove> moves();

@@ -181,7 +181,7 @@ final class Machine implements Kernel {
         }
         long sealMillis = sealMillis();
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
-        long alarmMillis = Math.min(alarmMillis(), hosting.clients.dueMillis());
+        long alarmMillis = Math.min(alarms.dueMillis(), hosting.clients.dueMillis());
         long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
         return Math.max(0, Math.min(untilSeal, untilAlarm));
     }
@@ -206,7 +206,6 @@ final class Machine implements Kernel {
     public List<Output> seal() {
         long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
-        hosting.retiring.seal(steadyMillis);
         hosting.moving.seal(pressure);
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
@@ -243,14 +242,9 @@ final class Machine implements Kernel {
     @Override
     public Census census() {
         CLists.Sizes entries = protocol.clists.sizes();
-        long sessions = store.size(Space.SESSIONS);
         return new Census(
-                Math.max(
-                        0,
-                        store.size(Space.VATS)
-                                - sessions
-                                - protocol.successors.here().count()),
-                sessions,
+                countVats(),
+                store.size(Space.SESSIONS),
                 store.size(Space.EXPORTS),
                 store.size(Space.PLACES),
                 entries.unresolved(),
@@ -294,25 +288,18 @@ final class Machine implements Kernel {
 
     @Override
     public void askToEmpty(List<Integer> targets) {
-        if (!protocol.successors.isPassingOn()) {
-            hosting.emptying.askMore(targets, steadyMillis);
-        }
+        hosting.emptying.askMore(targets, countVats() > 0, steadyMillis);
     }
 
     @Override
-    public void mergeInto(int heir, List<Integer> kernels) {
-        hosting.retiring.start(heir, kernels);
-        protocol.router.endStep();
+    public boolean isEmptied() {
+        return countVats() == 0 && store.size(Space.LEAVING_VATS) + store.size(Space.ARRIVING_VATS) == 0;
     }
 
     @Override
-    public MergeProgress mergeProgress() {
-        return hosting.retiring.progress();
-    }
-
-    @Override
-    public void retired(int kernel, int heir, boolean hasStranded) {
-        hosting.inheriting.retired(kernel, heir, hasStranded);
+    public void alias(int kernel, int heir, boolean hasStranded) {
+        protocol.links.alias(kernel, heir, hasStranded);
+        protocol.retirement.notePassed(kernel);
     }
 
     @Override
@@ -337,8 +324,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean retry(long id) {
-        return (!hosting.retiring.isHandingOver() && hosting.failures.retry(id))
-                || hosting.parking.parkedTurns.retry(id);
+        return hosting.failures.retry(id) || hosting.parking.parkedTurns.retry(id);
     }
 
     @Override
@@ -348,7 +334,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean dismiss(long failure) {
-        boolean wasThere = !hosting.retiring.isHandingOver() && hosting.failures.dismiss(failure);
+        boolean wasThere = hosting.failures.dismiss(failure);
         protocol.router.endStep();
         return wasThere;
     }
@@ -372,7 +358,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean breakPromise(Breakage order) {
-        boolean isBroken = !hosting.retiring.isHandingOver() && hosting.breaking.apply(order);
+        boolean isBroken = hosting.breaking.apply(order);
         protocol.router.endStep();
         return isBroken;
     }
@@ -392,7 +378,7 @@ final class Machine implements Kernel {
     @Override
     public boolean repair(Repair.Batch batch) {
         hosting.moving.hold(batch.holdsMoves());
-        return (batch.repairs().isEmpty() || !hosting.retiring.isHandingOver()) && protocol.repairing.apply(batch);
+        return protocol.repairing.apply(batch);
     }
 
     /**
@@ -413,17 +399,14 @@ final class Machine implements Kernel {
     }
 
     private void ringFirstAlarm() {
-        long deadlineMillis = alarmMillis();
         Alarms.Alarm alarm = alarms.takeFirst();
         agenda.workFor(alarm.vat());
-        if (!hosting.inheriting.takes(deadlineMillis, alarm)) {
-            hosting.scheduler.ring(alarm, new Slice(store, pressure));
-        }
+        hosting.scheduler.ring(alarm, new Slice(store, pressure));
         protocol.router.endStep();
     }
 
     private boolean isAlarmDue() {
-        return alarmMillis() <= store.timeMillis();
+        return alarms.dueMillis() <= store.timeMillis();
     }
 
     /** Held turns fill memory, so they go ahead of all other heavy work. Returns how many steps that counts as. */
@@ -450,9 +433,6 @@ final class Machine implements Kernel {
     /** Returns how many steps the task counts as. */
     private int run(Agenda.Task task, int budget, Slice slice) {
         int steps = 1;
-        if (hosting.retiring.passOn(task)) {
-            return steps;
-        }
         switch (task.kind()) {
             case VAT -> {
                 hosting.lookahead.beforeSlice(task.subject());
@@ -469,13 +449,12 @@ final class Machine implements Kernel {
     }
 
     private long sealMillis() {
-        long movesMillis = Math.min(hosting.moving.dueMillis(), hosting.retiring.dueMillis(steadyMillis));
-        return Math.min(Math.min(lazySealMillis, protocol.links.dueMillis()), movesMillis);
+        return Math.min(Math.min(lazySealMillis, protocol.links.dueMillis()), hosting.moving.dueMillis());
     }
 
-    /** A retiring kernel rings no alarms once it has begun to hand them to its heir. */
-    private long alarmMillis() {
-        return protocol.successors.isPassingOn() ? NEVER : alarms.dueMillis();
+    /** Sessions and hosts have rows among the vats too. */
+    private long countVats() {
+        return Math.max(0, store.size(Space.VATS) - store.size(Space.SESSIONS) - 1 - protocol.aliases.countHere());
     }
 
     private void noteLazyChanges() {

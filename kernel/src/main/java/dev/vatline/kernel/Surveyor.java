@@ -1,7 +1,6 @@
 package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.merge.Retiring;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
@@ -15,14 +14,14 @@ public final class Surveyor {
         survey = new Survey(abandoned);
     }
 
-    /** Whether a kernel is in the middle of a move or a merge, so that it cannot be read. */
-    public static boolean isInTransit(int kernel, Rows rows) {
-        return MoveTables.hasVatInTwoKernels(rows) || Retiring.isHandingOver(kernel, rows);
+    /** Whether a kernel is in the middle of a move, so that it cannot be read. */
+    public static boolean isInTransit(Rows rows) {
+        return MoveTables.hasVatInTwoKernels(rows);
     }
 
     /** Returns false if this kernel is in transit, or has not abandoned exactly the same ones. Nothing that is found may then be used. */
     public boolean read(int kernel, Rows rows) {
-        return !isInTransit(kernel, rows) && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
+        return !isInTransit(rows) && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
     }
 
     public Survey.Findings finish(boolean renews) {

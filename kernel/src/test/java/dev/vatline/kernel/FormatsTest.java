@@ -19,8 +19,6 @@ import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
-import dev.vatline.kernel.frame.MergeFrame;
-import dev.vatline.kernel.frame.MergeStage;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Past;
@@ -112,10 +110,6 @@ class FormatsTest {
                 resolved(new Outcome.Reference(OBJECT), new Copy.OfObject(OBJECT, 0, 9, VIA)),
                 new MoveFrame.Detour(VAT, POSITION, false, call(PARCEL, Reply.NONE)),
                 new MoveFrame.Detour(VAT, POSITION, true, told),
-                new MergeFrame.Notice(1, 2, MergeStage.FLUSHED, true, VIA),
-                new MergeFrame.Heard(3, 4),
-                new MergeFrame.Page(5, 6, rows),
-                new MergeFrame.Ready(VAT),
                 new MoveFrame.Relayed(4, POSITION, POSITION - 1),
                 new MoveFrame.Reached(POSITION, OBJECT, 5, true),
                 told,
@@ -208,7 +202,6 @@ class FormatsTest {
                 new ToClient.Saved(2),
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
-                new ToClient.Merged(3, 1),
                 new ToClient.Allowed(7)));
         Stream.of(
                         new Event.Lease(3, 4),

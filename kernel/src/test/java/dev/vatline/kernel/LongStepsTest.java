@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
-import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
@@ -153,81 +152,6 @@ class LongStepsTest {
         assertThat(count(target, Space.STALLS) + count(target, Space.STATES)).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anHeirSetsTheAlarmsThatRangDuringAMergeAPageAtATimeAndInOrder(boolean crashes) {
-        Machine heir = mergeWhileTimersComeDue();
-
-        long most = mostRemovedAtOnce(heir, Space.EARLY_ALARMS, crashes);
-        script.rig.clock.runUntil("all had run", () -> script.seen.size() == MANY);
-
-        assertThat(most).isLessThan(MANY / 4);
-        assertThat(script.seen)
-                .isEqualTo(IntStream.range(0, MANY)
-                        .mapToObj(number -> "at " + number)
-                        .toList());
-    }
-
-    /** Its lifetime ends during the merge, after three quarters of the timers. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSessionThatIsUsedBeforeTheHeirHasSetItsAlarmAgainHasNoStaleOne(boolean leaves) {
-        script.caller(1, "roamer", false).line.die();
-        script.rig.clock.runFor(Settings.DEFAULT.sessionMillis() - 24_500);
-        Machine heir = mergeWhileTimersComeDue();
-        long[] most = {0};
-        script.rig.clock.runUntil("some were set again", () -> {
-            most[0] = Math.max(most[0], count(heir, Space.EARLY_ALARMS));
-            return count(heir, Space.EARLY_ALARMS) < most[0];
-        });
-        assertThat(count(heir, Space.EARLY_ALARMS)).isGreaterThan(MANY * 3 / 4);
-
-        Line roamer = new Line(script.rig, heir, "roamer", false, _ -> {});
-        if (leaves) {
-            roamer.leave();
-        } else {
-            roamer.die();
-        }
-
-        script.rig.clock.runUntil("all had run", () -> script.seen.size() == MANY);
-        assertThat(heir.kernel().census().sessions()).isEqualTo(leaves ? 1 : 2);
-        script.rig.clock.runFor(Settings.DEFAULT.sessionMillis() + 1000);
-        assertThat(heir.kernel().census().sessions()).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anHeirLetsGoOfTheEntriesThatItKeptForAMergeAPageAtATime(boolean crashes) {
-        long bob = script.vat("bob", 2);
-        script.on(
-                "make",
-                play -> play.returns(new Outcome.Data(value(
-                        "",
-                        LongStream.range(0, 1000).map(_ -> play.makeObject()).toArray()))));
-        script.on("keep", play -> {
-            play.act(new Act.Put(play.self(), new byte[] {(byte) play.number()}, play.delivery.message()));
-        });
-        script.on("drop", play -> play.act(new Act.Put(play.self(), new byte[] {(byte) play.number()}, null)));
-        for (int row = 0; row < MANY / 1000; row++) {
-            client.ask(
-                    Names.host(1),
-                    "keep " + (100 + row),
-                    client.ask(bob, "make").references());
-        }
-        Machine heir = script.rig.machines.getFirst();
-        script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil(
-                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
-        script.rig.network.freeze(2, 1, 60_000);
-        for (int row = 0; row < MANY / 1000; row++) {
-            client.ask(Names.host(1), "drop " + (100 + row));
-        }
-        script.rig.clock.runUntil("all were kept", () -> count(heir, Space.KEPT_ENTRIES) >= MANY);
-        heir.crawl();
-
-        assertThat(mostRemovedAtOnce(heir, Space.KEPT_ENTRIES, crashes)).isLessThan(MANY / 4);
-    }
-
     @Test
     @ExpectedToFail("a cut looks at all of its vat's waits for one in a single step")
     void aCutReadsFewOfItsVatsWaitsAtOnce() {
@@ -258,30 +182,6 @@ class LongStepsTest {
         });
 
         assertThat(reads[1]).isLessThan(MANY / 4);
-    }
-
-    /** Returns the heir, which crawls, when most of the timers have rung there too early. */
-    private Machine mergeWhileTimersComeDue() {
-        long startMillis = script.rig.clock.wallMillis() + 20_000;
-        script.on(
-                "set",
-                play -> IntStream.range(0, 1000).map(i -> play.number() + i).forEach(number -> {
-                    long id = play.delivery.fresh(Names.Kind.RECORD);
-                    play.act(new Act.Await(
-                            id, play.self(), value("at " + number), new long[0], 1, startMillis + number));
-                }));
-        script.on("at", play -> script.seen.add("at " + play.number()));
-        for (int done = 0; done < MANY; done += 1000) {
-            client.ask(Names.host(1), "set " + done);
-        }
-        Machine heir = script.rig.machines.getFirst();
-        script.rig.machines.get(1).use(kernel -> kernel.mergeInto(0, List.of(0, 1, 2)));
-        script.rig.clock.runUntil(
-                "the rows were going", () -> script.kernel(1).mergeProgress() == MergeProgress.MERGING);
-        script.rig.network.freeze(1, 0, 30_000);
-        script.rig.clock.runUntil("most had rung", () -> count(heir, Space.EARLY_ALARMS) > MANY / 2);
-        heir.crawl();
-        return heir;
     }
 
     /** Runs until a space is empty. With {@code crashes}, the leader changes when it has begun to shrink. */

@@ -7,7 +7,7 @@ public interface Topology {
     /** How many parts the directory has. It is the same everywhere for the cluster's life. */
     int shards();
 
-    /** The region of each kernel, by its number. The list is immutable, and a later one may be longer. */
+    /** The region of each kernel, by its number. The list is immutable, and a later one may differ. */
     List<String> regions();
 
     /** The kernel that holds a part of the directory: the one of that number, or its heir. */
@@ -24,7 +24,7 @@ public interface Topology {
         return false;
     }
 
-    /** The kernel that one has been merged into, or itself. */
+    /** The kernel that a number stands for: itself, unless format 3 merged it into another. */
     default int successorOf(int kernel) {
         return kernel;
     }
@@ -32,6 +32,11 @@ public interface Topology {
     /** The kernel that takes the place of one that is being retired or has been, or itself. */
     default int destinationOf(int kernel) {
         return kernel;
+    }
+
+    /** Whether a kernel takes no new vats. */
+    default boolean isRetiring(int kernel) {
+        return destinationOf(kernel) != kernel;
     }
 
     /** A cluster that never grows, in which every kernel holds a part of the directory. */

@@ -109,10 +109,11 @@ final class Crew {
         }
         interrupt(fault);
         recordPlacement();
-        List<Integer> live = cluster.liveKernels()
+        List<Integer> open = cluster.liveKernels()
+                .filter(kernel -> !kernel.required("retired").asBoolean())
                 .map(kernel -> kernel.required("kernel").asInt())
                 .toList();
-        stage.expect(Claim.RETIRED_KERNEL, "whether " + live + " lacks " + kernels, true, disjoint(live, kernels));
+        stage.expect(Claim.RETIRED_KERNEL, "whether " + open + " lacks " + kernels, true, disjoint(open, kernels));
         List<Integer> homes = stage.await(stage.client.list("", "", 200)).stream()
                 .map(Directory.Entry::kernel)
                 .distinct()

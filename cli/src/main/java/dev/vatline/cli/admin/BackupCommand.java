@@ -41,7 +41,7 @@ public final class BackupCommand implements Callable<Integer> {
             names = "--stopped-kernel",
             paramLabel = "N",
             description =
-                    "Copy only what is left of this kernel, which has lost history or is merging with one that has. That can be exported, but not restored.")
+                    "Copy only what is left of this kernel, which has lost history. That can be exported, but not restored.")
     private @Nullable Integer stoppedKernel;
 
     @Mixin

@@ -79,7 +79,7 @@ public final class NodesCommand {
     int drain(
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             // Spares moving vats out of kernels that will be needed again. Off, since a cluster that shrinks would keep
-            // all its kernels. Turn it on if another node is about to come. Its gain was not measured. See
+            // all its kernels open. Turn it on if another node is about to come. Its gain was not measured. See
             // journal/retiring-kernels.md.
             @Option(
                             names = "--keep-kernels",
@@ -97,7 +97,8 @@ public final class NodesCommand {
         Amendment drain = new Amendment.Drain(name);
         return change.make(
                 surplus.isEmpty() ? List.of(drain) : List.of(drain, new Amendment.Retire(surplus, "")),
-                reports -> reports.map().named(name) == null && surplus.stream().allMatch(reports.map()::isRetired),
+                reports -> reports.map().named(name) == null
+                        && surplus.stream().noneMatch(new Health(reports)::isBeingRetired),
                 name + " has been drained and removed. It stops by itself.");
     }
 

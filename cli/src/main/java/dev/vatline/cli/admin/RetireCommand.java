@@ -1,5 +1,7 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
@@ -19,10 +21,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "retire",
         description = {
-            "Empty kernels and remove them, while the cluster serves.",
+            "Empty kernels and close them, while the cluster serves.",
             "",
-            "Their vats move to other kernels. Each one's sessions, promises and part of the directory go to one heir,"
-                    + " which its number then stands for."
+            "Their vats move to other kernels, and they take no new vats or sessions. They go on serving the sessions,"
+                    + " promises and names that they have, and are opened again when their region gets more nodes."
         })
 public final class RetireCommand implements Callable<Integer> {
     static final class Choice {
@@ -39,12 +41,12 @@ public final class RetireCommand implements Callable<Integer> {
     @Option(
             names = "--into",
             paramLabel = "REGION",
-            description = "Where their vats go. Otherwise they stay in their region.")
+            description = "Where they and their vats go. Otherwise they stay in their region.")
     private @Nullable String into;
 
     @Option(
             names = "--cancel",
-            description = "Keep kernels that are still being emptied. Vats that have left stay where they are.")
+            description = "Open them again, where they are now. Vats that have left stay where they are.")
     private boolean cancels;
 
     @Mixin
@@ -61,8 +63,13 @@ public final class RetireCommand implements Callable<Integer> {
                 ? change.make(new Amendment.Keep(kernels), _ -> true, "Keeping " + named)
                 : change.make(
                         new Amendment.Retire(kernels, Objects.requireNonNullElse(into, "")),
-                        reports -> kernels.stream().allMatch(reports.map()::isRetired),
+                        reports -> areRetired(kernels, reports),
                         "Retired " + named);
+    }
+
+    private static boolean areRetired(List<Integer> kernels, AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        return kernels.stream().allMatch(kernel -> reports.map().isRetired(kernel) && !health.isBeingRetired(kernel));
     }
 
     private List<Integer> choose(ClusterMap map) {

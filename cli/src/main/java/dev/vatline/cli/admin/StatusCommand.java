@@ -51,6 +51,7 @@ public final class StatusCommand implements Callable<Integer> {
     record KernelRow(
             int kernel,
             String region,
+            boolean retired,
             @Nullable String leader,
             @Nullable Integer term,
             List<String> replicas,
@@ -137,6 +138,7 @@ public final class StatusCommand implements Callable<Integer> {
         return new KernelRow(
                 seat.kernel(),
                 seat.region(),
+                map.isRetired(seat.kernel()),
                 lead == null ? null : map.node(lead.node()).name(),
                 lead == null ? null : lead.report().term(),
                 seat.replicas().stream().map(node -> map.node(node).name()).toList(),
@@ -212,12 +214,13 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static void add(KernelRow kernel, Columns columns) {
         String replicas = String.join(",", kernel.replicas);
+        String name = kernel.kernel + (kernel.retired ? " (retired)" : "");
         Census census = kernel.census;
         if (census == null) {
-            columns.add(kernel.kernel, kernel.leader, replicas);
+            columns.add(name, kernel.leader, replicas);
         } else {
             columns.add(
-                    kernel.kernel,
+                    name,
                     kernel.leader,
                     replicas,
                     census.vats(),

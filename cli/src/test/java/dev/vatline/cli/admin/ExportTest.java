@@ -16,7 +16,6 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.backup.StoppedCopy;
-import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.SimulatedNode;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ExportTest {
@@ -243,34 +241,6 @@ class ExportTest {
         assertThat(ask(file, "SELECT group_concat(name) FROM vats")).isEqualTo("purse 3");
         assertThat(ask(file, SAVED)).isEqualTo("999999");
         assertThatThrownBy(() -> Restore.open(copy)).hasMessageContaining("not restored");
-    }
-
-    /** Neither a backup nor the end of the merge can come, and the heir can only be abandoned too. */
-    @ParameterizedTest
-    @ValueSource(ints = {300, 600, 1000})
-    void soCanAnHeirThatIsMergingWithOne(int lostMillis) throws Exception {
-        World world = World.plan().regions("east", "west").replicas(1).start();
-        Client client = world.clientProcess("payer", "east", options -> options.onKernel(0))
-                .client();
-        List<Purse> purses = open(world, client);
-        client.await(purses.get(3).pay(1, purses.get(0), "kept"));
-        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Retire(List.of(4), ""))));
-        world.runUntil(() -> world.map().isAnyMerging());
-        SimulatedNode node = world.leaderOf(3);
-        world.network().freeze(world.leaderOf(1).host(), node.host());
-        Image old = node.saveDisk();
-        world.run(Duration.ofMillis(lostMillis));
-        node.restoreDisk(old);
-        world.heal();
-        world.run(Duration.ofSeconds(30));
-        client.await(purses.get(3).pay(10, purses.get(0), "later"));
-        assertThatThrownBy(() -> backUp(world, "whole")).isInstanceOf(BackupException.class);
-
-        Path file = folder.resolve("heir.db");
-        export(copyStopped(world, "heir"), file);
-
-        assertThat(ask(file, "SELECT group_concat(name) FROM vats")).isEqualTo("purse 3,purse 4");
-        assertThat(ask(file, SAVED)).isEqualTo("1999989");
     }
 
     @Test

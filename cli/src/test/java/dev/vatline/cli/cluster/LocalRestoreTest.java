@@ -42,7 +42,7 @@ class LocalRestoreTest {
         Charter shrunk = new Charter(
                 charter.fingerprint(),
                 charter.layout(),
-                new ClusterMap(map.cluster(), 2, 3, nodes, map.kernels(), map.heirs(), map.retirees()),
+                new ClusterMap(map.cluster(), 2, 3, nodes, map.kernels(), map.heirs(), map.replaced()),
                 charter.keepers(),
                 charter.firstMembers(),
                 charter.tokens(),

@@ -104,7 +104,7 @@ public final class WebSessions {
         if (self == null) {
             throw new Rejection(503, "Unavailable", "this node is not in the cluster's map");
         }
-        List<ClusterMap.Seat> led = map.liveKernels().stream()
+        List<ClusterMap.Seat> led = map.openKernels().stream()
                 .filter(seat -> seat.holders().getFirst() == self.id())
                 .toList();
         ClientOptions options = ClientOptions.of(

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The frames that only a vat's move causes. */
 public sealed interface MoveFrame extends Frame
-        permits MergeFrame,
-                MoveFrame.Detour,
+        permits MoveFrame.Detour,
                 MoveFrame.Relayed,
                 MoveFrame.Reached,
                 MoveFrame.Told,
@@ -25,7 +24,7 @@ public sealed interface MoveFrame extends Frame
     int TAG = 32;
 
     /**
-     * A frame for an object that is not where it was sent, or any frame that a merging kernel passes on.
+     * A frame for an object that is not where it was sent.
      *
      * @param vat the object's, or {@link Names#NONE} if no kernel on the way has known it
      * @param position that of the frame at the kernel that relays it, which waits for {@link Reached}
@@ -143,8 +142,6 @@ public sealed interface MoveFrame extends Frame
                     case MoveFrame move -> move.sizeBytes();
                     default -> 0;
                 };
-            case MergeFrame.Page page ->
-                page.rows().stream().mapToLong(CopiedRow::sizeBytes).sum();
             case Queued(byte[] _, Call call) -> call.steps().sizeBytes();
             case Queued(byte[] _, Told told) -> told.sizeBytes();
             case Told told -> told.answer.sizeBytes();
@@ -176,7 +173,6 @@ public sealed interface MoveFrame extends Frame
                         .number(it.number);
             case Copied it -> out.tag(8).name(it.vat).list(it.rows, CopiedRow::write);
             case Answered it -> it.answer.writeFields(out.tag(9).name(it.ticket));
-            case MergeFrame it -> it.writeMergeFields(out.tag(12));
             case Undone it -> out.tag(21).name(it.vat).name(it.call).optional(it.row, (bytes, to) -> to.bytes(bytes));
             case Cut it ->
                 out.tag(13)
@@ -225,7 +221,6 @@ public sealed interface MoveFrame extends Frame
             case 10, 13 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read), tag == 13 ? in.text() : "");
             case 11 -> readFormerUndone(in);
             case 21 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
-            case 12 -> MergeFrame.readMergeFields(in);
             default -> throw Decoder.unknown("frame of a move", tag);
         };
     }

@@ -6,7 +6,6 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.merge.Retiring;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -80,7 +79,6 @@ public final class CutReader {
     /** Starts on a kernel, with the rows that it {@linkplain #needsAtStart needs}. The result takes all its rows, in order. */
     public Consumer<Rows.Row> start(int kernel, Rows rows) {
         links.read(kernel, rows);
-        isWhole &= !Retiring.isHandingOver(kernel, rows);
         Space.LEAVING_VATS.forEach(rows, (_, in) -> isWhole &= MoveOut.read(in).phase != MoveOut.Phase.STOPPED);
         Space.HELD.forEach(rows, (_, in) -> frame(Stage.PROMISE, Frame.read(in)));
         Space.INBOXES.forEach(rows, (_, in) -> {

@@ -116,7 +116,7 @@ public final class GraphScan {
                     DUE_ON_ARRIVAL,
                     REDIRECTS,
                     LAST_BREAK,
-                    SUCCESSORS,
+                    ALIASES,
                     MERGE,
                     AWAITED_KERNELS,
                     EARLY_ALARMS,

@@ -4,11 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Examination;
-import dev.vatline.kernel.frame.MergeFrame;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.merge.Inheriting;
-import dev.vatline.kernel.merge.KernelRows;
-import dev.vatline.kernel.merge.Retiring;
 import dev.vatline.kernel.move.Arriving;
 import dev.vatline.kernel.move.Emptying;
 import dev.vatline.kernel.move.Leaving;
@@ -65,8 +61,6 @@ public final class Hosting {
     public final CycleBreaking cycles;
     public final Moving moving;
     public final Emptying emptying;
-    public final Retiring retiring;
-    public final Inheriting inheriting;
     public final VatMeters meters;
     private final int self;
     private final Vats vats;
@@ -106,7 +100,7 @@ public final class Hosting {
         SessionRows rows = new SessionRows(heap);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions =
-                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.successors);
+                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases);
         requests = new Requests(
                 settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol, programs::isKernel);
         clients = new Clients(
@@ -131,14 +125,11 @@ public final class Hosting {
                 vats,
                 turns,
                 moves,
-                new Leaving(store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol),
+                new Leaving(store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol, programs::isRetiring),
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
                 protocol.router,
                 vatRows.pageBytes);
         emptying = new Emptying(vats, moves, moving);
-        KernelRows kernelRows = new KernelRows(store, alarms, heap, protocol);
-        retiring = new Retiring(store, settings, agenda, vats, moves, clients, kernelRows, protocol);
-        inheriting = new Inheriting(store, agenda, alarms, vats, kernelRows, protocol);
     }
 
     public void observe(Observer observer) {
@@ -148,7 +139,6 @@ public final class Hosting {
     }
 
     public void audit(List<String> entry) {
-        // The host may have gone to this kernel's heir, so the entry goes as a frame.
         Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry);
         if (request != null) {
             protocol.links
@@ -185,10 +175,6 @@ public final class Hosting {
     private void receiveMove(MoveFrame frame) {
         switch (frame) {
             case MoveFrame.Undone undone -> failures.settleUndone(undone);
-            case MergeFrame.Notice notice -> inheriting.hear(notice);
-            case MergeFrame.Page page -> inheriting.take(page);
-            case MergeFrame.Ready ready -> inheriting.schedule(ready);
-            case MergeFrame.Heard heard -> retiring.hear(heard);
             default -> moving.receive(frame);
         }
     }

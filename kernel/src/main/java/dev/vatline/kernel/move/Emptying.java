@@ -34,14 +34,12 @@ public final class Emptying {
     }
 
     /** A vat always gets the same one of {@code targets}, so asking twice does no harm. */
-    public void askMore(List<Integer> targets, long nowMillis) {
-        // A shard with an old map may still send a vat here, after this kernel has been found empty.
-        moving.closeUntil(nowMillis + PATIENCE_MILLIS);
-        if (askedMillis.keySet().removeIf(vat -> !vats.has(vat))) {
+    public void askMore(List<Integer> targets, boolean hasVats, long nowMillis) {
+        if (askedMillis.keySet().removeIf(vat -> !vats.has(vat)) || !hasVats) {
             restMillis = 0;
             nextWalkMillis = nowMillis;
         }
-        if (nowMillis < nextWalkMillis) {
+        if (!hasVats || nowMillis < nextWalkMillis) {
             return;
         }
         askedMillis

@@ -3,7 +3,6 @@ package dev.vatline.kernel.move;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatMove;
-import dev.vatline.kernel.frame.MergeStage;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.Step;
 import dev.vatline.kernel.order.Protocol;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** The source's side of a move: it takes each through its {@linkplain Phase phases}. */
 public final class Leaving {
@@ -53,6 +53,7 @@ public final class Leaving {
     private final VatRows rows;
     private final RowShipping shipping;
     private final Protocol protocol;
+    final IntPredicate isRetiring;
     private final Map<Long, Times> times = new HashMap<>();
 
     /** When the target of each move was first known to have all but the latest changes. */
@@ -70,7 +71,9 @@ public final class Leaving {
             MoveTables moves,
             VatRows rows,
             RowShipping shipping,
-            Protocol protocol) {
+            Protocol protocol,
+            IntPredicate isRetiring) {
+        this.isRetiring = isRetiring;
         this.store = store;
         this.agenda = agenda;
         this.vats = vats;
@@ -163,7 +166,7 @@ public final class Leaving {
             // It may wait long for other moves' pages, and its target owes it nothing.
             times.remove(peeked.vat);
         }
-        if (peeked.canBeGivenUp() && isTargetRetiring(peeked)) {
+        if (peeked.canBeGivenUp() && isRetiring.test(peeked.target)) {
             giveUp(edit(peeked), "kernel " + peeked.target + " is being retired");
         } else if (mustGiveUp(peeked)) {
             giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
@@ -286,12 +289,7 @@ public final class Leaving {
     }
 
     private boolean mustGiveUp(MoveOut move) {
-        return move.canBeGivenUp()
-                && (isHopeless(move) || protocol.abandonments.awaitsLastRepair() || isTargetRetiring(move));
-    }
-
-    private boolean isTargetRetiring(MoveOut move) {
-        return protocol.successors.hasReached(move.target, MergeStage.ANNOUNCED);
+        return move.canBeGivenUp() && (isHopeless(move) || protocol.abandonments.awaitsLastRepair());
     }
 
     /** Whether its birth kernel will never record it. Past the cut, this kernel must then point to the target for good. */

@@ -32,7 +32,6 @@ public final class Moving {
     private final Router router;
     private final PageTimer pagesIn;
     private final PageTimer pagesOut;
-    private long closedUntilMillis = Long.MIN_VALUE;
     private long heldUntilMillis = Long.MIN_VALUE;
 
     public Moving(
@@ -129,11 +128,6 @@ public final class Moving {
         }
     }
 
-    /** Refuses vats for a while, by the steady clock. */
-    void closeUntil(long steadyMillis) {
-        closedUntilMillis = steadyMillis;
-    }
-
     /** Has vats wait to come here, since a survey cannot read one that is in two kernels. */
     public void hold(boolean isHeld) {
         heldUntilMillis = isHeld ? leaving.nowMillis + HOLD_MILLIS : Long.MIN_VALUE;
@@ -151,7 +145,7 @@ public final class Moving {
             case MoveFrame.Signal signal -> {
                 switch (signal.step()) {
                     case OFFER ->
-                        arriving.offered(signal, leaving.nowMillis < Math.max(closedUntilMillis, heldUntilMillis));
+                        arriving.offered(signal, leaving.isRetiring.test(self) || leaving.nowMillis < heldUntilMillis);
                     case CANCEL -> arriving.cancelled(signal);
                     case ARRIVED -> arriving.record(signal);
                     case SETTLED -> arriving.settled(signal.vat());

@@ -282,7 +282,7 @@ public final class Connections {
 
     public void ring(Alarms.Alarm alarm) {
         int connection = (int) alarm.detail();
-        // A merge can bring a second alarm for a vat that has ended.
+        // An alarm can outlast its vat.
         Connection row = connections.edit(alarm.vat(), connection);
         if (row != null) {
             row.reviewMillis = 0;

@@ -78,15 +78,6 @@ final class Detours {
         gate.holdRelayed(position, object, new MoveFrame.Relayed(next, onward, earlier));
     }
 
-    /** Relays any frame, unread, to the heir of this kernel, which acts on it as this one would have. */
-    void passOn(Envelope envelope, int heir, long opening) {
-        long vat = envelope.frame() instanceof MoveFrame.Detour detour ? detour.vat() : Names.NONE;
-        long onward = links.post(heir, Fence.with(gate.relayedFence(envelope), opening), true)
-                .fill(new MoveFrame.Detour(
-                        vat, envelope.position(), envelope.isStranded(), MoveFrame.inside(envelope.frame())));
-        gate.holdRelayed(envelope.position(), Names.NONE, new MoveFrame.Relayed(heir, onward, earlier(envelope)));
-    }
-
     /** Follows a frame's passing here. If another kernel relayed it, that one is told. */
     void confirm(Envelope envelope) {
         if (envelope.frame() instanceof MoveFrame.Detour detour) {
@@ -150,7 +141,7 @@ final class Detours {
 
     private void tell(long position, MoveFrame.Reached reached) {
         if (reached.position() != Position.NONE || reached.object() != Names.NONE) {
-            links.postExactly(Position.sender(position), Fence.NONE, true).fill(reached);
+            links.post(Position.sender(position), Fence.NONE, true).fill(reached);
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * one turn can drop millions.
  *
  * <p>The rest pass to <em>lots</em>: settled promises in the same c-list, which nothing mentions and whose values mention
- * them. So moves, merges and surveys see them as they see any entry, and later steps retire them one at a time.
+ * them. So moves and surveys see them as they see any entry, and later steps retire them one at a time.
  */
 final class Drops {
     /** How many a step takes away itself, and how many a lot holds. */

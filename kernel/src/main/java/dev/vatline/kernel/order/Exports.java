@@ -7,7 +7,6 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Gate;
-import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -32,14 +31,12 @@ public final class Exports {
     private final int self;
     private final Homes homes;
     private final Mailboxes mailboxes;
-    private final Successors successors;
 
-    public Exports(Store store, Successors successors, Homes homes, Mailboxes mailboxes) {
+    public Exports(Store store, Homes homes, Mailboxes mailboxes) {
         self = store.kernel();
         this.homes = homes;
         this.mailboxes = mailboxes;
         exports = store.table(Space.EXPORTS, Export::write, Export::read);
-        this.successors = successors;
     }
 
     public void addObject(long object, long vat) {
@@ -208,10 +205,6 @@ public final class Exports {
 
     /** Where a frame goes from here: this kernel if its object is here or nowhere, or {@link Gate#NOT_FOR_OBJECT}. */
     int nextKernel(Frame frame) {
-        int heir = successors.heirFor(frame);
-        if (heir != Successors.NONE) {
-            return heir;
-        }
         long object = MoveFrame.objectOf(frame);
         if (object == Names.NONE) {
             return Gate.NOT_FOR_OBJECT;

@@ -14,10 +14,8 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Links;
-import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,6 @@ public final class Forwarding {
     private final Agenda agenda;
     private final Alarms alarms;
     private final Links links;
-    private final Successors successors;
     private final Handles handles;
     private final Transit transit;
     private final Packing packing;
@@ -44,7 +41,6 @@ public final class Forwarding {
             Agenda agenda,
             Alarms alarms,
             Links links,
-            Successors successors,
             Handles handles,
             Transit transit,
             Packing packing,
@@ -58,7 +54,6 @@ public final class Forwarding {
         this.agenda = agenda;
         this.alarms = alarms;
         this.links = links;
-        this.successors = successors;
         this.handles = handles;
         this.transit = transit;
         this.packing = packing;
@@ -118,16 +113,8 @@ public final class Forwarding {
         // A place whose value leads back to it watches itself. Until that watch is answered, each answer starts another
         // watch, so new watches must not be served ahead of it.
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
-        if (isDrained && !place.isScheduled && !watch.watcher().isProbe() && mayWaitLongForItself(place)) {
-            place.isScheduled = true;
-            alarms.set(
-                    store.timeMillis() + Window.HELD_POLL_MILLIS,
-                    new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), watch.target(), 0));
-        }
         // Each answer is a copy of the value, and one packet can bring thousands of watches.
-        boolean mayAnswerNow = isDrained
-                && !mayWaitLongForItself(place)
-                && (place.value == null || isSmall(place.value) || !store.isBatchFull());
+        boolean mayAnswerNow = isDrained && (place.value == null || isSmall(place.value) || !store.isBatchFull());
         if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
@@ -164,13 +151,6 @@ public final class Forwarding {
     /** Whether a frame has brought the watcher of a place that waits for its final value back to that place. */
     private static boolean isAwaitedBy(long promise, Place place, @Nullable Watcher watcher) {
         return watcher != null && watcher.holder() == promise && watcher.ticket() == promise && !place.isResolved();
-    }
-
-    /** During a merge, the answer to a place's own watch may go by way of the retiring kernel. Other answers are then paced. */
-    private boolean mayWaitLongForItself(Place place) {
-        return place.value != null
-                && successors.mergingInto(store.kernel()) != Successors.NONE
-                && Arrays.stream(place.value.references()).anyMatch(Names::isPromise);
     }
 
     private static boolean isSmall(Outcome value) {

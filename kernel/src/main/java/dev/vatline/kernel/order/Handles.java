@@ -8,11 +8,11 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
-import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.Arrays;
@@ -47,12 +47,11 @@ public final class Handles {
     private final Homes homes;
     private final Links links;
     private final Abandonments abandonments;
-    private final Successors successors;
+    private final Aliases aliases;
     private final Exports exports;
 
-    public Handles(
-            Store store, Links links, Abandonments abandonments, Successors successors, Homes homes, Exports exports) {
-        this.successors = successors;
+    public Handles(Store store, Links links, Abandonments abandonments, Aliases aliases, Homes homes, Exports exports) {
+        this.aliases = aliases;
         this.store = store;
         this.homes = homes;
         this.abandonments = abandonments;
@@ -84,7 +83,7 @@ public final class Handles {
     }
 
     boolean isAtHome(Handle handle) {
-        return successors.of(handle.home) == self;
+        return aliases.of(handle.home) == self;
     }
 
     /** Whether an object's handle is known to follow a frame that is lost or stranded. */
@@ -271,7 +270,7 @@ public final class Handles {
 
     /** Changes an object's handle to another home. If frames may be on the old way, a splice there waits for a close behind them. */
     void redirect(Handle handle, int kernel) {
-        int home = successors.of(kernel);
+        int home = aliases.of(kernel);
         turnToHeir(handle);
         if (handle.home == home) {
             return;
@@ -293,14 +292,13 @@ public final class Handles {
     /** Brings two handles for one promise or resolver to the same home. */
     void align(Handle handle, Handle other) {
         if (handle.home != other.home) {
-            successors.noteTwoHomes(handle.home, other.home);
             turnToHeir(handle);
             turnToHeir(other);
         }
     }
 
     private void turnToHeir(Handle handle) {
-        int heir = successors.of(handle.home);
+        int heir = aliases.of(handle.home);
         if (heir != handle.home) {
             turn(handle, heir, links.translate(handle.home, handle.followed()));
         }

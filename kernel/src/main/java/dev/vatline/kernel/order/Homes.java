@@ -8,9 +8,9 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Position;
-import dev.vatline.kernel.stream.Successors;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -70,7 +70,7 @@ public final class Homes {
     private final int self;
     private final Mailboxes mailboxes;
     private final Abandonments abandonments;
-    private final Successors successors;
+    private final Aliases aliases;
     private final Table<Whereabouts> vats;
     private final Table<Long> departed;
     private final Table<Integer> redirects;
@@ -87,8 +87,8 @@ public final class Homes {
     /** Objects and vats whose makers must be told that they are gone, before the step ends. */
     private final Deque<Long> gone = new ArrayDeque<>();
 
-    Homes(Store store, Mailboxes mailboxes, Abandonments abandonments, Successors successors) {
-        this.successors = successors;
+    Homes(Store store, Mailboxes mailboxes, Abandonments abandonments, Aliases aliases) {
+        this.aliases = aliases;
         this.abandonments = abandonments;
         self = store.kernel();
         this.mailboxes = mailboxes;
@@ -101,7 +101,7 @@ public final class Homes {
     /** This kernel if the vat is here, or else the one to ask next. */
     public int kernelOf(long vat) {
         Whereabouts row = vats.peek(vat, 0);
-        return successors.of(row == null ? Names.maker(vat) : row.kernel);
+        return aliases.of(row == null ? Names.maker(vat) : row.kernel);
     }
 
     public boolean isHere(long vat) {
@@ -168,8 +168,7 @@ public final class Homes {
 
     /** Leaves it to the birth kernel to find a vat that has left. */
     public void stopPointing(long vat) {
-        int birth = makerOf(vat);
-        if (birth != self && !isTakingOverFrom(birth)) {
+        if (makerOf(vat) != self) {
             vats.remove(vat, 0);
         }
     }
@@ -181,14 +180,6 @@ public final class Homes {
         }
     }
 
-    /** Takes a row of a kernel that is being merged into this one. What this one knows is newer, unless the vat is there. */
-    public void putMerged(long vat, byte[] bytes, int source) {
-        Whereabouts row = Decoder.whole(bytes, Whereabouts::read);
-        if (successors.of(row.kernel) == source || vats.peek(vat, 0) == null) {
-            vats.put(vat, 0, row);
-        }
-    }
-
     /** Forgets a vat that moved here, if it has ended and nothing can be sent to it any more. */
     public void removeIfOver(long vat) {
         Whereabouts row = vats.peek(vat, 0);
@@ -197,9 +188,9 @@ public final class Homes {
         }
     }
 
-    /** Whether no vat is away from here, none has come, and no kernel has been merged. */
+    /** Whether no vat is away from here, none has come, and no number is an alias. */
     boolean isEmpty() {
-        return vats.size() == 0 && departed.size() == 0 && successors.isEmpty();
+        return vats.size() == 0 && departed.size() == 0 && aliases.isEmpty();
     }
 
     boolean isSettled(long vat) {
@@ -210,7 +201,7 @@ public final class Homes {
     /** What a frame for a vat must follow, at {@link #kernelOf} it. */
     long[] fenceOf(long vat) {
         Whereabouts row = vats.peek(vat, 0);
-        return row == null || successors.of(row.kernel) != row.kernel ? Fence.NONE : Fence.of(row.cut);
+        return row == null || aliases.of(row.kernel) != row.kernel ? Fence.NONE : Fence.of(row.cut);
     }
 
     long vatOfDeparted(long object) {
@@ -275,7 +266,7 @@ public final class Homes {
      */
     int avoidAbandoned(int next, long object) {
         Integer found = abandonments.isRepaired(next) ? redirects.peek(object, 0) : null;
-        return found == null || successors.of(found) == self ? next : successors.of(found);
+        return found == null || aliases.of(found) == self ? next : aliases.of(found);
     }
 
     int hint(long object) {
@@ -283,13 +274,9 @@ public final class Homes {
         return home != null ? home : Objects.requireNonNullElse(redirects.peek(object, 0), NOWHERE);
     }
 
-    /** The kernel that made a name, or its heir. */
+    /** The kernel that made a name, or the one that its number stands for. */
     int makerOf(long name) {
-        return successors.of(Names.maker(name));
-    }
-
-    private boolean isTakingOverFrom(int kernel) {
-        return successors.mergingInto(self) == kernel;
+        return aliases.of(Names.maker(name));
     }
 
     private void noteGone(long name) {

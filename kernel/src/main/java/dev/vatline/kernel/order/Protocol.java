@@ -6,16 +6,16 @@ import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Seams;
-import dev.vatline.kernel.stream.Successors;
 import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
     public final Abandonments abandonments;
-    public final Successors successors;
+    public final Aliases aliases;
     public final Links links;
     public final Seams seams;
     public final Homes homes;
@@ -51,51 +51,32 @@ public final class Protocol {
             Consumer<MoveFrame> moves,
             FailureList failures) {
         abandonments = new Abandonments(store);
-        successors = new Successors(store);
-        homes = new Homes(store, mailboxes, abandonments, successors);
-        exports = new Exports(store, successors, homes, mailboxes);
+        aliases = new Aliases(store);
+        homes = new Homes(store, mailboxes, abandonments, aliases);
+        exports = new Exports(store, homes, mailboxes);
         seams = new Seams(store, agenda);
         Gate gate = new Gate(store, exports::nextKernel, agenda, seams, abandonments);
         links = new Links(
-                store,
-                settings,
-                gate,
-                abandonments,
-                successors,
-                agenda,
-                () -> agenda.size() + mailboxes.runnableMail());
+                store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 
-        handles = new Handles(store, links, abandonments, successors, homes, exports);
+        handles = new Handles(store, links, abandonments, aliases, homes, exports);
         clists = new CLists(store, handles);
         tabs = new Tabs(store, settings.caps(), links);
         transit = new Transit(store, handles, tabs);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
-        pruning = new Pruning(store, links, successors, homes, clists, abandonments);
+        pruning = new Pruning(store, links, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, links, handles, clists, transit, shortening, loops);
-        retirement =
-                new Retirement(store, agenda, links, successors, homes, handles, clists, shortening, loops, unseen);
+        retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
-                store,
-                agenda,
-                alarms,
-                links,
-                successors,
-                handles,
-                transit,
-                packing,
-                places,
-                replies,
-                relay,
-                unseen,
-                pruning);
+                store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen, pruning);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);

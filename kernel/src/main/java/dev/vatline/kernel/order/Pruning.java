@@ -8,7 +8,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
-import dev.vatline.kernel.stream.Successors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -41,7 +40,6 @@ final class Pruning {
 
     private final Store store;
     private final Links links;
-    private final Successors successors;
     private final Homes homes;
     private final CLists clists;
     private final Abandonments abandonments;
@@ -49,11 +47,10 @@ final class Pruning {
     /** When each promise's home may next be asked, or {@link #RETIRED}. What is forgotten is asked again. */
     private final SequencedMap<Long, Long> known = new LinkedHashMap<>();
 
-    Pruning(Store store, Links links, Successors successors, Homes homes, CLists clists, Abandonments abandonments) {
+    Pruning(Store store, Links links, Homes homes, CLists clists, Abandonments abandonments) {
         this.abandonments = abandonments;
         this.store = store;
         this.links = links;
-        this.successors = successors;
         this.homes = homes;
         this.clists = clists;
     }
@@ -194,7 +191,7 @@ final class Pruning {
 
     private boolean isUnheld(@Nullable Place place) {
         if (place == null) {
-            return !isMerging();
+            return true;
         }
         // Word of a stranded frame can come before word of the loss.
         return (abandonments.isEmpty() || abandonments.losses() > 0) && place.isOnlyForwardedTo(abandonments.losses());
@@ -207,15 +204,10 @@ final class Pruning {
     }
 
     private boolean lacksPlace(long promise) {
-        return !isMerging() && store.tableOf(Space.PLACES).peek(promise, 0) == null;
-    }
-
-    /** During a merge, a place may be on its way between the two kernels. */
-    private boolean isMerging() {
-        return successors.isPassingOn() || successors.mergingInto(store.kernel()) != Successors.NONE;
+        return store.tableOf(Space.PLACES).peek(promise, 0) == null;
     }
 
     private int homeAt(long[] via, int index) {
-        return successors.of(Names.maker(via[index + 1]));
+        return homes.makerOf(via[index + 1]);
     }
 }

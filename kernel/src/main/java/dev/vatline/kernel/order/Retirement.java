@@ -11,9 +11,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
-import dev.vatline.kernel.stream.Successors;
 import dev.vatline.wire.Outcome;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,6 @@ public final class Retirement {
     private final int self;
     private final Agenda agenda;
     private final Links links;
-    private final Successors successors;
     private final Homes homes;
     private final Handles handles;
     private final CLists clists;
@@ -55,7 +52,6 @@ public final class Retirement {
             Store store,
             Agenda agenda,
             Links links,
-            Successors successors,
             Homes homes,
             Handles handles,
             CLists clists,
@@ -65,7 +61,6 @@ public final class Retirement {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
-        this.successors = successors;
         this.homes = homes;
         kept = store.table(Space.KEPT_ENTRIES, (always, out) -> out.flag(always), Decoder::flag);
         this.handles = handles;
@@ -115,29 +110,6 @@ public final class Retirement {
         if (entry != null) {
             entry.arriveFrom(source);
         }
-        put(vat, name, entry);
-    }
-
-    /** Stores an entry of a kernel that is being merged into this one. Its ticket comes too. */
-    public void putMerged(long holder, long name, byte[] row) {
-        Entry entry = Decoder.whole(row, Entry::read);
-        entry.arriveFrom(Homes.NOWHERE);
-        put(holder, name, entry);
-    }
-
-    /** Looks again at some of the entries that were kept until a merge was flushed. Returns where to go on, or null at the end. */
-    public @Nullable Key reviewKeptFrom(Key from) {
-        List<Key> keys = kept.keys(from, new Key(Long.MAX_VALUE, 0), KEPT_ENTRIES + 1);
-        for (Key key : keys.subList(0, Math.min(keys.size(), KEPT_ENTRIES))) {
-            if (homes.isHere(key.major())) {
-                kept.remove(key.major(), key.minor());
-                clists.doubt(key.major(), key.minor());
-            }
-        }
-        return keys.size() > KEPT_ENTRIES ? keys.getLast() : null;
-    }
-
-    private void put(long vat, long name, @Nullable Entry entry) {
         clists.putCopy(vat, name, entry);
         if (entry != null && entry.mentions == 0) {
             kept.put(vat, name, true);
@@ -237,11 +209,6 @@ public final class Retirement {
             kept.put(holder, entry.handle.name, true);
             return true;
         }
-        int merging = sequence == 0 ? Successors.NONE : successors.mergingInto(peer);
-        if (merging != Successors.NONE && waitsFor(merging, Names.NONE, links.sent(merging), holder, entry)) {
-            // Its earlier frames may have gone to the kernel that the peer has taken over from.
-            return true;
-        }
         if (links.hasPassed(peer, target, sequence)) {
             return false;
         }
@@ -258,11 +225,9 @@ public final class Retirement {
         return true;
     }
 
-    /** Whether the holder has come from another kernel, by a move or a merge, and what it sent from there may not have passed. */
+    /** Whether the holder has moved here from another kernel, and what it sent from there may not have passed. */
     private boolean hasUnpassedFramesElsewhere(long holder, Entry entry) {
-        return homes.hasMoved(holder)
-                ? entry.origin != Homes.NOWHERE && !homes.isSettled(holder)
-                : Names.maker(holder) != self && successors.mergingInto(self) != Successors.NONE;
+        return homes.hasMoved(holder) && entry.origin != Homes.NOWHERE && !homes.isSettled(holder);
     }
 
     private boolean isDue(int queue) {

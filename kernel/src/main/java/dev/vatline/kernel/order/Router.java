@@ -12,7 +12,6 @@ import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.stream.Seams;
-import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -41,7 +40,6 @@ public final class Router {
     private final Mailboxes mailboxes;
     private final LostFrames lostFrames;
     private final Abandonments abandonments;
-    private final Successors successors;
     private final Pruning pruning;
     private final Tabs tabs;
     private long anomalies;
@@ -74,7 +72,6 @@ public final class Router {
         this.mailboxes = mailboxes;
         this.lostFrames = protocol.lostFrames;
         this.abandonments = protocol.abandonments;
-        this.successors = protocol.successors;
         this.pruning = protocol.pruning;
         this.tabs = protocol.tabs;
     }
@@ -138,11 +135,6 @@ public final class Router {
 
     /** @param isCertain whether the frame is known to have committed in another kernel */
     private void act(Envelope envelope, boolean isCertain) {
-        int heir = successors.heirFor(envelope.frame());
-        if (heir != Successors.NONE) {
-            detours.passOn(envelope, heir, successors.opening());
-            return;
-        }
         Frame frame = MoveFrame.inside(envelope.frame());
         Frame left = envelope.isStranded() ? lostFrames.strand(envelope.position(), frame) : frame;
         int next = exports.nextKernel(envelope.frame());

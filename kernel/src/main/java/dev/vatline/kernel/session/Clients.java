@@ -15,7 +15,6 @@ import dev.vatline.wire.session.Principal;
 import dev.vatline.wire.session.ToClient;
 import dev.vatline.wire.session.ToClient.Cause;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +41,6 @@ public final class Clients {
     private final Reports reports;
     private final Map<Long, Attachment> connections = new HashMap<>();
     private final List<Output> farewells = new ArrayList<>();
-
-    /** What a client is told once the sessions have left. */
-    private ToClient referral = new ToClient.Displaced();
 
     public Clients(Store store, Sessions sessions, Events events, Requests requests, Reports reports) {
         this.store = store;
@@ -94,20 +90,6 @@ public final class Clients {
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
     public void disownAll() {
         sessions.leaveAll();
-    }
-
-    /** Has every client connect again, as this kernel is about to give the sessions to its heir. */
-    public void dismissAll() {
-        connections.values().stream()
-                .filter(attachment -> attachment.session != Names.NONE)
-                .sorted(Comparator.comparingLong(attachment -> attachment.connection))
-                .forEach(attachment -> dismiss(attachment, new ToClient.Displaced()));
-        sessions.restartLifetimes();
-    }
-
-    /** Sends clients to the heir from now on. It must have all the sessions. */
-    public void referTo(int heir) {
-        referral = new ToClient.Merged(store.kernel(), heir);
     }
 
     /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
@@ -172,10 +154,6 @@ public final class Clients {
     }
 
     private void attach(Attachment attachment, FromClient.Attach attach) {
-        if (sessions.haveLeft()) {
-            dismiss(attachment, referral);
-            return;
-        }
         if (attach.session().length() > Limits.KEY_BYTES) {
             end(attachment, Cause.BREACH, "a session's name can have at most " + Limits.KEY_BYTES + " characters");
             return;
@@ -227,7 +205,7 @@ public final class Clients {
         events.noteNews(session.id);
     }
 
-    /** A time to come says nothing: it is from a kernel that was ahead of this one, and has been merged into it. */
+    /** A time to come says nothing: it is from a kernel that was ahead of this one, and that format 3 merged into it. */
     private boolean isHeldByALaterProcess(Session session, long openedMillis) {
         return session.hasIncarnation
                 && session.openedMillis <= store.timeMillis()

@@ -65,7 +65,7 @@ public final class OpenCalls {
     }
 
     void add(Session session, Call call, long firstId) {
-        // Ids must rise, also after the session's kernel has been merged into one with a lower number.
+        // Ids must rise, so they keep the session's own number, which may be an alias.
         long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
         calls.add(session.id, id, new Row(call, firstId));
         protocol.exports.hold(call.target(), 1);

@@ -12,7 +12,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.stream.Successors;
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
@@ -41,7 +41,7 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
-    private final Successors successors;
+    private final Aliases aliases;
 
     private final Table<Session> sessions;
 
@@ -57,8 +57,8 @@ public final class Sessions {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
-            Successors successors) {
-        this.successors = successors;
+            Aliases aliases) {
+        this.aliases = aliases;
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -142,20 +142,6 @@ public final class Sessions {
     void disconnect(long id) {
         attachments.remove(id);
         watch(edit(id), false);
-    }
-
-    /** Gives each session that had a connection to an earlier leader a whole lifetime from now. */
-    void restartLifetimes() {
-        for (Key key : sessions.allKeys()) {
-            if (peek(key.major()).wasConnected && vats.isOpen(key.major())) {
-                watch(edit(key.major()), false);
-            }
-        }
-    }
-
-    /** Whether the sessions have gone to this kernel's heir. */
-    boolean haveLeft() {
-        return successors.isPassingOn();
     }
 
     void wake(Session session) {
@@ -291,7 +277,7 @@ public final class Sessions {
                 && answer.promise() == promise
                 && answer.answer().outcome().equals(outcome)
                 && !(outcome instanceof Outcome.Reference(long object)
-                        && successors.of(Names.maker(object)) == store.kernel());
+                        && aliases.of(Names.maker(object)) == store.kernel());
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

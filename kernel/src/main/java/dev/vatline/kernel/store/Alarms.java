@@ -2,7 +2,6 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -27,7 +26,7 @@ public final class Alarms {
         TIED,
         /**
          * The vat has more alarms to set again, from the id in the detail up. Its deadline is zero, so no later alarm rings
-         * meanwhile. For a system vat, which never moves, the detail names what is left to do after a merge.
+         * meanwhile.
          */
         BACKLOG
     }
@@ -52,9 +51,6 @@ public final class Alarms {
     private final Table<Alarm> alarms;
     private final TiedAlarms tied;
 
-    /** Those that came due before a merge had brought all their rows. They do not ring, but can be cancelled. */
-    private final Table<Alarm> early;
-
     /** Every alarm before {@link #horizon}. */
     private final NavigableSet<Key> near = new TreeSet<>();
 
@@ -66,7 +62,6 @@ public final class Alarms {
         leaps = new Leaps(store);
         tied = new TiedAlarms(store);
         alarms = store.table(Space.ALARMS, Alarm::write, Alarm::read);
-        early = store.table(Space.EARLY_ALARMS, Alarm::write, Alarm::read);
     }
 
     public void set(long deadlineMillis, Alarm alarm) {
@@ -78,20 +73,6 @@ public final class Alarms {
         }
     }
 
-    /** Puts aside an alarm that has just been taken, until {@link #setEarlyAgain}. */
-    public void keepEarly(long deadlineMillis, Alarm alarm) {
-        early.put(deadlineMillis, alarm.id, alarm);
-    }
-
-    /** Sets up to {@code limit} of those again, and returns their keys. */
-    public List<Key> setEarlyAgain(Key from, int limit) {
-        List<Key> keys = early.keys(from, END, limit);
-        for (Key key : keys) {
-            set(key.major(), Objects.requireNonNull(early.remove(key.major(), key.minor())));
-        }
-        return keys;
-    }
-
     /** How many have been set since the last call. */
     public long takeSetCount() {
         long count = setCount;
@@ -101,9 +82,6 @@ public final class Alarms {
 
     /** Returns whether it was set. */
     public boolean cancel(long deadlineMillis, long id) {
-        if (early.size() > 0 && early.remove(deadlineMillis, id) != null) {
-            return true;
-        }
         Key key = new Key(deadlineMillis, id);
         if (key.compareTo(horizon) >= 0) {
             return alarms.remove(deadlineMillis, id) != null;

@@ -65,24 +65,6 @@ public final class Leaps {
         }
     }
 
-    /** The key of the row that {@link #bequeath} makes. */
-    public static byte[] key() {
-        return KEY.clone();
-    }
-
-    /** What the heir to this kernel's keys and sessions needs to know of its time. */
-    public byte[] bequeath() {
-        return new Encoder().number(store.timeMillis()).list(leaps, Leap::write).finish();
-    }
-
-    /** If this kernel's time is ahead of the other's, then to what it inherits the difference is a leap. */
-    public void inherit(byte[] bequest) {
-        Decoder in = new Decoder(bequest);
-        addFrom(in.number());
-        in.list(Leap::read).forEach(this::add);
-        store.noteChange();
-    }
-
     private void add(Leap added) {
         if (added.toMillis <= added.fromMillis) {
             return;

@@ -136,13 +136,11 @@ public enum Space {
     REDIRECTS(60),
     /** (0, 0): the last order to break a promise that was carried out. */
     LAST_BREAK(61),
-    /** (kernel, 0): the heir of a kernel that is being merged or has been, and how far that has got. */
-    SUCCESSORS(62),
-    /** (0, 0): this kernel's merge into its heir. */
+    /** (kernel, 0): the kernel that this number stands for. */
+    ALIASES(62),
+    /** Only format 3 wrote these three, while it merged two kernels. */
     MERGE(63),
-    /** (kernel, 0): a kernel that the merge waits for. */
     AWAITED_KERNELS(64),
-    /** (deadline, id): a merging kernel's alarm that came due before its last rows had arrived. */
     EARLY_ALARMS(65),
     /** (when it was set, id): a moved vat's timer that is due at the same instant as others. */
     TIED_ALARMS(66),

@@ -54,11 +54,6 @@ public final class Abandonments {
         return stranded.size() > 0;
     }
 
-    /** The positions on links into {@code home} that are known to be stranded. */
-    public long[] strandedAt(int home) {
-        return stranded.minors(home, 0, Integer.MAX_VALUE);
-    }
-
     /** Notes a stranded position on a link into {@code home}. */
     public void strand(int home, long position) {
         stranded.put(home, position, true);

@@ -8,7 +8,6 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Frame;
-import dev.vatline.kernel.frame.MergeStage;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -42,8 +41,7 @@ public final class Links {
     private final Settings settings;
     private final Gate gate;
     private final Abandonments abandonments;
-    private final Successors successors;
-    private final FenceTranslation translation;
+    private final Aliases aliases;
     private final Agenda agenda;
     private final Grants grants;
     private final Flight.Total flying = new Flight.Total();
@@ -68,12 +66,11 @@ public final class Links {
             Settings settings,
             Gate gate,
             Abandonments abandonments,
-            Successors successors,
+            Aliases aliases,
             Agenda agenda,
             LongSupplier waitingWork) {
         this.abandonments = abandonments;
-        this.successors = successors;
-        translation = new FenceTranslation(store, this, successors, abandonments);
+        this.aliases = aliases;
         this.self = store.kernel();
         this.store = store;
         this.settings = settings;
@@ -103,38 +100,54 @@ public final class Links {
     }
 
     /**
-     * Takes the next position on the link to a kernel, or to its heir if it has been merged. The envelope must be filled before the current step ends.
+     * Takes the next position on the link to a kernel, or to the one that its number {@linkplain Aliases stands for}. The envelope must be filled before the current step ends.
      *
      * @param isUrgent false if nothing waits for the frame, so that it can ride on later traffic
      */
     public Envelope post(int receiver, long[] after, boolean isUrgent) {
-        int heir = successors.of(receiver);
-        return postExactly(heir, heir == receiver ? after : Fence.of(translate(receiver, after)), isUrgent);
-    }
-
-    /** A position at a merged kernel's heir that stands for a fence into that kernel, or {@link Position#NONE}. */
-    public long translate(int merged, long[] fence) {
-        return translation.translate(merged, fence);
-    }
-
-    /** As {@link #post}, for a frame that concerns the link itself. */
-    public Envelope postExactly(int receiver, long[] after, boolean isUrgent) {
         if (receiver == self) {
             Envelope envelope = new Envelope(self, Position.of(self, sent(self) + 1), after, agenda.flow());
             local.add(envelope);
             return envelope;
         }
         if (isClosed(receiver)) {
-            // The peer may be alive, and others may not have abandoned it yet. So the position is one that never
-            // passes.
-            returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
-            return returned.getLast();
+            return postToClosed(receiver, after, isUrgent);
         }
         store.noteChange();
         Link link = link(receiver);
         link.transmitBy(nowMillis, isUrgent);
         touch(link);
         return link.outbox.post(self, after, agenda.flow());
+    }
+
+    private Envelope postToClosed(int receiver, long[] after, boolean isUrgent) {
+        if (aliases.of(receiver) != receiver) {
+            return post(aliases.of(receiver), Fence.of(translate(receiver, after)), isUrgent);
+        }
+        // The peer may be alive, and others may not have abandoned it yet. So the position is one that never passes.
+        returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
+        return returned.getLast();
+    }
+
+    /** What a fence into an alias comes to. All its frames passed long ago, so that is nothing unless one was lost. */
+    public long translate(int alias, long[] fence) {
+        boolean mayBeLost = Arrays.stream(fence)
+                .filter(position -> !isKnownPassed(alias, position))
+                .anyMatch(position -> switch (aliases.doubt(alias)) {
+                    case NONE -> false;
+                    case OF_ABANDONED_SENDERS ->
+                        abandonments.has(Position.sender(position)) || abandonments.isStranded(alias, position);
+                    case ALL -> true;
+                });
+        return mayBeLost ? Position.lost(abandonments.kernels().findFirst().orElseThrow()) : Position.NONE;
+    }
+
+    /** Takes an alias from the map. A kernel that was made after the merge hears of it only in this way. */
+    public void alias(int kernel, int heir, boolean hasStranded) {
+        Aliases.Doubt ofLosses = abandonments.isEmpty() ? Aliases.Doubt.NONE : Aliases.Doubt.OF_ABANDONED_SENDERS;
+        if (aliases.add(kernel, heir, hasStranded ? Aliases.Doubt.ALL : ofLosses)) {
+            close(kernel);
+        }
     }
 
     /** Sends the lazy frames to a kernel without delay, as something has come to wait for one. */
@@ -182,8 +195,7 @@ public final class Links {
         return true;
     }
 
-    /** Stops sending to a kernel that has been abandoned or retired. */
-    public void close(int peer) {
+    private void close(int peer) {
         Link link = link(peer);
         link.seal(encoder, nowMillis);
         link.abandon();
@@ -221,7 +233,7 @@ public final class Links {
         int sender = Position.sender(position);
         abandonments.strand(self, position);
         if (sender != self && !isClosed(sender)) {
-            long notice = postExactly(sender, Fence.NONE, true).fill(new Frame.Stranded(position));
+            long notice = post(sender, Fence.NONE, true).fill(new Frame.Stranded(position));
             abandonments.holdReport(position, Position.sequence(notice));
         }
     }
@@ -268,18 +280,6 @@ public final class Links {
     /** Whether the frames that {@link #hurryUnpassed} returned have passed. */
     public boolean havePassed(long[] unpassed) {
         return Arrays.stream(unpassed).allMatch(last -> passed(Position.sender(last)) >= Position.sequence(last));
-    }
-
-    /** Whether a kernel's frames up to a sequence number have passed this one's gate. */
-    public boolean havePassedHere(int sender, long sequence) {
-        return gate.passed(sender) >= sequence;
-    }
-
-    public boolean hasParkedFrom(int sender) {
-        Key end = new Key(Position.last(sender), 0);
-        return !store.tableOf(Space.PARKED)
-                .keys(new Key(Position.of(sender, 0), 0), end, 1)
-                .isEmpty();
     }
 
     /** Whether a position, on any link into {@code home}, is known here to have passed. */
@@ -480,7 +480,7 @@ public final class Links {
     }
 
     private boolean isClosed(int peer) {
-        return abandonments.has(peer) || successors.hasReached(peer, MergeStage.GONE);
+        return abandonments.has(peer) || aliases.of(peer) != peer;
     }
 
     private Link link(int peer) {

@@ -53,6 +53,11 @@ public interface Programs {
         return 0;
     }
 
+    /** Whether a kernel is known to take no new vats. */
+    default boolean isRetiring(int kernel) {
+        return false;
+    }
+
     /** Whether the cluster is known to have, or to have had, a kernel of this number. */
     default boolean isKernel(int kernel) {
         return true;
@@ -69,6 +74,11 @@ public interface Programs {
             @Override
             public long newSecret() {
                 return Programs.this.newSecret();
+            }
+
+            @Override
+            public boolean isRetiring(int kernel) {
+                return Programs.this.isRetiring(kernel);
             }
 
             @Override

@@ -220,7 +220,7 @@ public final class Continuations {
         if (continuation.deadlineMillis != Act.Await.NEVER && Names.maker(vat) == store.kernel()) {
             alarms.withdraw(continuation.deadlineMillis, id);
         } else if (continuation.deadlineMillis != Act.Await.NEVER) {
-            // It may have rung in a kernel that was merged into this one, and whose time was ahead.
+            // It may have rung in an earlier kernel, whose time was ahead.
             alarms.cancel(continuation.deadlineMillis, id);
         }
         if (continuation.connection != Continuation.NO_CONNECTION) {

@@ -472,7 +472,7 @@ public final class Turns {
             return isPlain ? timer : seal.open(timer);
         }
 
-        /** A host gives its timers to nobody, and they can pass to its heir. */
+        /** A host gives its timers to nobody. */
         private @Nullable TimerSeal timerSeal() {
             if (vat.timerSeal == null && !Names.isHost(object())) {
                 long secret = programs.newSecret();

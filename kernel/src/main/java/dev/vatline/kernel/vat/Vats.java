@@ -132,11 +132,6 @@ public final class Vats implements Mailboxes {
         movingCalls = Math.max(movingCalls, calls);
     }
 
-    /** Says that no vat here will take another turn. */
-    public void forgetBacklogs() {
-        runnableMail.clear();
-    }
-
     /** Follows each slice of a vat. */
     public void noteBacklog(Vat vat, boolean hasMore) {
         if (hasMore) {

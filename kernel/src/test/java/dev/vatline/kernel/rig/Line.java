@@ -126,8 +126,7 @@ public final class Line {
                 case ToClient.Numbered(long number, Event event) -> handle(number, event);
                 case ToClient.Allowed(long bytes) -> allowedBytes = bytes;
                 case ToClient.Preview _ -> throw new AssertionError("the rig wants no previews");
-                case ToClient.Displaced _, ToClient.Merged _ ->
-                    throw new AssertionError("the rig abandons no connection");
+                case ToClient.Displaced _ -> throw new AssertionError("the rig abandons no connection");
                 case ToClient.Ended(ToClient.Cause cause, String reason) -> {
                     ending = cause + ": " + reason;
                     die();

@@ -9,7 +9,6 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
-import dev.vatline.platform.wire.Retiree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -151,9 +150,9 @@ public final class Health {
             problems.add(
                     "calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
         }
-        map.retirees().values().stream()
-                .filter(retiree -> !map.isRetired(retiree.kernel()))
-                .forEach(retiree -> problems.add(describe(retiree)));
+        map.replaced().keySet().stream()
+                .filter(this::isBeingRetired)
+                .forEach(kernel -> problems.add(describeRetirement(kernel)));
         if (misplaced() > 0 || reports.placement() == Placement.SPREADING) {
             problems.add("the placement is changing to %s, and %d kernels have a replica yet to move"
                     .formatted(reports.placement() == Placement.REGION ? "region" : "spread", misplaced()));
@@ -222,19 +221,27 @@ public final class Health {
                         <= seat.replicas().size() / 2 + 1;
     }
 
-    private String describe(Retiree retiree) {
-        Lead lead = lead(retiree.kernel());
+    /** Whether a retirement has work left. It has again if a vat was made in the kernel just as that was closed. */
+    public boolean isBeingRetired(int kernel) {
+        return map.isBeingRetired(kernel) || (map.isReplaced(kernel) && vatsIn(kernel) > 0);
+    }
+
+    private long vatsIn(int kernel) {
+        Lead lead = lead(kernel);
         Census census = lead == null ? null : lead.report().census();
-        String start = "kernel %d is being retired into kernel %d".formatted(retiree.kernel(), retiree.heir());
-        if (census != null && census.vats() > 0) {
-            return start + ", and has " + census.vats() + (census.vats() == 1 ? " vat" : " vats") + " left to move";
+        return census == null ? 0 : census.vats();
+    }
+
+    private String describeRetirement(int kernel) {
+        long vats = vatsIn(kernel);
+        String region = map.kernel(map.destinationOf(kernel)).region();
+        String start = "kernel %d is being retired".formatted(kernel);
+        if (vats > 0) {
+            return start + ", and has " + vats + (vats == 1 ? " vat" : " vats") + " left to move";
         }
-        return start
-                + switch (retiree.stage()) {
-                    case EMPTYING -> ", and waits for its turn to merge, or to reach its heir's nodes";
-                    case MERGING -> ", and is handing over its sessions and promises";
-                    case MERGED, RETIRED -> ", and waits for every kernel to confirm that";
-                };
+        return region.equals(map.kernel(kernel).region())
+                ? start
+                : start + ", and has yet to reach the nodes of " + region;
     }
 
     private void addSilentNodes(List<String> problems) {

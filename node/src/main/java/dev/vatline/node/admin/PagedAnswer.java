@@ -1,7 +1,6 @@
 package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Kernel;
-import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
@@ -48,9 +47,6 @@ public final class PagedAnswer {
 
     /** Reading changes nothing, so a fault in it need not stop the kernel. */
     private static AdminReply examine(Kernel kernel, Query next) {
-        if (kernel.mergeProgress().compareTo(MergeProgress.MERGING) >= 0) {
-            return new AdminReply.Unavailable("it is giving its rows to its heir");
-        }
         try {
             return new AdminReply.Examined(kernel.examine(next));
         } catch (RuntimeException e) {

@@ -1,7 +1,6 @@
 package dev.vatline.node.ahead;
 
 import dev.vatline.base.MalformedException;
-import dev.vatline.kernel.MergeProgress;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.drive.KernelDriver;
@@ -111,7 +110,7 @@ final class AheadTerm {
 
     /** Returns the number of the present batch if it may send to a kernel early, and otherwise {@link LinkPacket#FINAL}. */
     long sendEarly(int receiver) {
-        if (!neighbours.has(receiver) || isRetiring()) {
+        if (!neighbours.has(receiver)) {
             return LinkPacket.FINAL;
         }
         if (finality.isLate() || finality.hasSlowDisk()) {
@@ -176,13 +175,6 @@ final class AheadTerm {
                 hasEnded = !isOpen;
             }
         }
-    }
-
-    /** Asks the kernel too, since its merge can begin before this node's map shows the retirement. */
-    private boolean isRetiring() {
-        KernelDriver driver = host.driver();
-        return fates.isRetiring(fates.kernel)
-                || (driver != null && driver.kernel().mergeProgress().compareTo(MergeProgress.MERGING) >= 0);
     }
 
     private boolean takesEarly() {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides when a kernel takes each packet. It never takes one from a sender's new term while it still needs a batch of an
- * old one, since the two may be of different histories. And while it refuses to run ahead, or the sender is retiring, an early packet
+ * old one, since the two may be of different histories. And while it refuses to run ahead,  an early packet
  * waits here until it is final.
  */
 final class EarlyArrivals {
@@ -85,7 +85,7 @@ final class EarlyArrivals {
     private boolean isReady(LinkPacket link) {
         BatchId last = lastNeeds.get(link.from());
         return (last == null || link.term() <= last.term() || fates.isFinal(last))
-                && (isFinal(link) || (runsAhead.getAsBoolean() && !fates.isRetiring(link.from())));
+                && (isFinal(link) || runsAhead.getAsBoolean());
     }
 
     /** An early packet of an old term may be dead, and a kernel that is gone cannot say. */

@@ -142,17 +142,13 @@ final class Fates {
         return seat == null ? List.of() : seat.holders();
     }
 
-    boolean isRetiring(int other) {
-        return self.map().retirees().containsKey(other);
-    }
-
     boolean isGone(int other) {
         List<Seat> seats = self.map().kernels();
         return other < seats.size() && seats.get(other).isGone();
     }
 
     boolean isAbandoned(int other) {
-        return isGone(other) && !isRetiring(other);
+        return isGone(other) && self.map().isAbandoned(other);
     }
 
     private Known of(int owner, long term) {

@@ -14,8 +14,7 @@ import java.util.stream.Stream;
  * are dead. Meanwhile it tells others what it knows so far. A batch needs only batches that were sealed before it, so two
  * leaders never wait for each other.
  *
- * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. A retired one had stopped running ahead,
- * and whatever needed a dead batch of its was undone before it left. An abandoned one's batches may already have had effects
+ * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. They may already have had effects
  * elsewhere, unless its {@link Testament} calls them dead or one of their {@link Causes} is, so those are asked for instead.
  * Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
  */

@@ -59,11 +59,7 @@ public record KeeperEntries(Rows rows) {
             case Amendment.Repaired it -> List.of("abandon", "kernels " + it.kernels(), "the repairs have ended");
             case Amendment.Retire it -> List.of("retire", "kernels " + it.kernels(), it.region());
             case Amendment.Keep it -> List.of("retire", "kernels " + it.kernels(), "cancelled");
-            case Amendment.Advance it ->
-                List.of(
-                        "retire",
-                        "kernels " + List.of(it.kernel()),
-                        it.stage().name().toLowerCase(Locale.ROOT));
+            case Amendment.Emptied it -> List.of("retire", "kernels " + List.of(it.kernel()), "closed");
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
             case Amendment.Issue(Token token) ->

@@ -36,9 +36,6 @@ public final class Backup implements Snapshot.Reader<Manifest> {
         if (!charter.map().unrepaired().isEmpty()) {
             throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
         }
-        if (charter.map().isAnyMerging()) {
-            throw new BackupException("a kernel is being merged into another, which takes a few seconds: try again");
-        }
         this.id = id;
         this.charter = charter;
         this.folder = folder;

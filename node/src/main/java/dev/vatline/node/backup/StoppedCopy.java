@@ -3,7 +3,6 @@ package dev.vatline.node.backup;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
-import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
 import java.nio.file.Path;
@@ -14,8 +13,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
- * Writes what is left of one kernel that has lost history to a folder, or all of one that is merging with it and so can only be
- * abandoned with it. It is no part of any consistent cut, so it can be exported and never restored. It blocks.
+ * Writes what is left of one kernel that has lost history to a folder.
+ * It is no part of any consistent cut, so it can be exported and never restored. It blocks.
  */
 public final class StoppedCopy {
     private record Holder(int node, int term) {}
@@ -50,14 +49,7 @@ public final class StoppedCopy {
     }
 
     private static int leaderOf(int kernel, AdminReply.Reports reports) {
-        boolean hasLostItsPartner = reports.map().retirees().values().stream()
-                .filter(retiree -> retiree.isMerging() && (retiree.kernel() == kernel || retiree.heir() == kernel))
-                .map(retiree -> retiree.kernel() == kernel ? retiree.heir() : retiree.kernel())
-                .anyMatch(partner -> stoppedLeaderOf(partner, reports.nodes()).isPresent());
         return stoppedLeaderOf(kernel, reports.nodes())
-                .or(() -> Optional.ofNullable(new Health(reports).lead(kernel))
-                        .filter(_ -> hasLostItsPartner)
-                        .map(Health.Lead::node))
                 .orElseThrow(() -> new BackupException(
                         "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
     }

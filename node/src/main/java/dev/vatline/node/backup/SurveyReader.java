@@ -12,12 +12,12 @@ import java.util.Set;
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
-    /** Ends a survey that has met a move or a merge. A later one may succeed. */
+    /** Ends a survey that has met a move. A later one may succeed. */
     static final class InTransit extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         InTransit(int kernel) {
-            super("a vat is moving to or from kernel " + kernel + ", or that kernel is being merged into another");
+            super("a vat is moving to or from kernel " + kernel);
         }
     }
 
@@ -39,7 +39,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     @Override
     public void finish(int kernel) {
-        if (Surveyor.isInTransit(kernel, rows(kernel))) {
+        if (Surveyor.isInTransit(rows(kernel))) {
             throw new InTransit(kernel);
         }
         if (!surveyor.read(kernel, rows(kernel))) {

@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.Address;
-import dev.vatline.platform.wire.Retiree;
 import java.util.List;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
@@ -24,14 +23,14 @@ public sealed interface Amendment {
     /** Says that nothing waits for these abandoned kernels any more, and that their heirs have their names. */
     record Repaired(List<Integer> kernels) implements Amendment {}
 
-    /** Empties kernels and removes them. Their heirs are in the region, or in each one's own if that is empty. */
+    /** Empties kernels and closes them. Their heirs are in the region, or in each one's own if that is empty. */
     record Retire(List<Integer> kernels, String region) implements Amendment {}
 
-    /** Cancels the retirement of kernels that are still being emptied. */
+    /** Opens kernels again that are retired, or being retired. */
     record Keep(List<Integer> kernels) implements Amendment {}
 
-    /** From the leader of a retiring kernel, once that is ready for the stage. */
-    record Advance(int kernel, Retiree.Stage stage, boolean hasStranded) implements Amendment {}
+    /** From the leader of a retiring kernel, once its vats have left. */
+    record Emptied(int kernel) implements Amendment {}
 
     /** Moves every kernel's followers to where another placement has them. */
     record Place(Placement placement) implements Amendment {}
@@ -55,7 +54,7 @@ public sealed interface Amendment {
             case Retire(List<Integer> kernels, String region) ->
                 out.tag(24).list(kernels, (kernel, to) -> to.number(kernel)).text(region);
             case Keep(List<Integer> kernels) -> out.tag(25).list(kernels, (kernel, to) -> to.number(kernel));
-            case Advance it -> out.tag(26).number(it.kernel).choice(it.stage).flag(it.hasStranded);
+            case Emptied(int kernel) -> out.tag(26).number(kernel);
         }
     }
 
@@ -72,7 +71,7 @@ public sealed interface Amendment {
             case 18 -> new Place(in.choice(Placement.values()));
             case 24 -> new Retire(in.list(Decoder::count), in.text());
             case 25 -> new Keep(in.list(Decoder::count));
-            case 26 -> new Advance(in.count(), in.choice(Retiree.Stage.values()), in.flag());
+            case 26 -> new Emptied(in.count());
             default -> throw Decoder.unknown("amendment", tag);
         };
     }

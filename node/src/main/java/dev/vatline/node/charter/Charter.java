@@ -124,9 +124,8 @@ public record Charter(
                         && node.standing() == ClusterMap.Standing.ACTIVE
                         && node.id() != leaving.id())
                 .count();
-        List<Seat> staying = map.liveKernels().stream()
-                .filter(seat -> seat.region().equals(leaving.region())
-                        && !map.retirees().containsKey(seat.kernel()))
+        List<Seat> staying = map.openKernels().stream()
+                .filter(seat -> seat.region().equals(leaving.region()))
                 .sorted(Comparator.comparing(seat -> seat.replicas().getFirst() != leaving.id()))
                 .toList();
         long surplus = others == 0 ? 0 : staying.size() - others * layout.kernelsPerNode();

@@ -71,7 +71,7 @@ public final class Founding {
                 founding.nodes,
                 seats,
                 origin == null ? List.of() : origin.heirs(),
-                origin == null ? new TreeMap<>() : origin.retirees());
+                origin == null ? new TreeMap<>() : origin.aliases());
         List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
         int restored = origin == null ? 0 : seats.size();
         long fingerprint = fingerprint(new Charter(0, layout, map, keepers, firstMembers, tokens, restored), origin);

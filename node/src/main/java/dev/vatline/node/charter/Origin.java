@@ -3,14 +3,14 @@ package dev.vatline.node.charter;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.wire.Alias;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.Retiree;
+import dev.vatline.platform.wire.Replaced;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * 5f3a09c2d1e84b67-0c41d7e29ab35f68 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
  *
  * @param attempt tells restores of one backup apart. Clusters that earlier releases restored have {@link #NO_ATTEMPT}.
- * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead, and a
- *     retired one has {@code >} and its heir's number, or {@code >>} if frames were stranded in it.
+ * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead, and an
+ *     alias has {@code >} and its heir's number, or {@code >>} if frames were stranded in it.
  */
 public record Origin(long backup, long attempt, int directoryKernels, List<String> regions) {
     public static final long NO_ATTEMPT = 0;
@@ -38,12 +38,9 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
         List<String> regions = new ArrayList<>(
                 map.kernels().stream().map(ClusterMap.Seat::region).toList());
         map.heirs().forEach(heir -> regions.set(heir.abandoned(), "@" + heir.kernel()));
-        map.retirees().keySet().stream()
-                .filter(map::isRetired)
-                .forEach(kernel -> regions.set(
-                        kernel,
-                        (Objects.requireNonNull(map.retirees().get(kernel)).hasStranded() ? ">>" : ">")
-                                + map.successorOf(kernel)));
+        map.aliases()
+                .forEach(alias -> regions.set(
+                        alias.kernel(), (alias.hasStranded() ? ">>" : ">") + map.successorOf(alias.kernel())));
         return new Origin(backup, NO_ATTEMPT, map.directoryKernels(), List.copyOf(regions));
     }
 
@@ -68,14 +65,12 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
                 .toList();
     }
 
-    SortedMap<Integer, Retiree> retirees() {
-        SortedMap<Integer, Retiree> retirees = new TreeMap<>();
+    SortedMap<Integer, Replaced> aliases() {
+        SortedMap<Integer, Replaced> aliases = new TreeMap<>();
         IntStream.range(0, regions.size())
                 .filter(kernel -> isGone(kernel, ">"))
-                .forEach(kernel -> retirees.put(
-                        kernel,
-                        new Retiree(kernel, heirOf(kernel), Retiree.Stage.RETIRED, false, isGone(kernel, ">>"))));
-        return retirees;
+                .forEach(kernel -> aliases.put(kernel, new Alias(kernel, heirOf(kernel), false, isGone(kernel, ">>"))));
+        return aliases;
     }
 
     private boolean isGone(int kernel, String mark) {
@@ -109,8 +104,8 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
                 List.copyOf(regions));
         boolean fits = directoryKernels <= regions.size()
                 && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size())
-                && origin.retirees().values().stream()
-                        .allMatch(retiree -> retiree.heir() < regions.size() && !isGone(regions.get(retiree.heir())));
+                && origin.aliases().values().stream()
+                        .allMatch(alias -> alias.heir() < regions.size() && !isGone(regions.get(alias.heir())));
         return fits ? origin : null;
     }
 

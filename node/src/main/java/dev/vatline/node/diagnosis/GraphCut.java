@@ -101,7 +101,7 @@ final class GraphCut {
         }
     }
 
-    /** A kernel that was added during the cut could hold references. So could a merging one, and a lost one until its repairs. */
+    /** A kernel that was added during the cut could hold references. So could a lost one, until its repairs. */
     private void checkKernels() {
         if (!(probe.ask(Charter.KEEPERS, new AdminRequest.ReadCharter())
                 instanceof AdminReply.Chartered(Charter charter))) {
@@ -109,12 +109,11 @@ final class GraphCut {
         }
         ClusterMap map = charter.map();
         if (!map.unrepaired().isEmpty()
-                || map.isAnyMerging()
                 || !map.liveKernels().stream()
                         .map(ClusterMap.Seat::kernel)
                         .toList()
                         .equals(probe.kernels())) {
-            throw new IllegalStateException("the cluster is gaining, retiring or abandoning kernels");
+            throw new IllegalStateException("the cluster is gaining or abandoning kernels");
         }
     }
 

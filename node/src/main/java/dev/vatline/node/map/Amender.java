@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -62,7 +61,7 @@ final class Amender {
             case Amendment.Place(Placement placement) -> amender.place(placement);
             case Amendment.Retire(List<Integer> kernels, String region) -> amender.retirements.start(kernels, region);
             case Amendment.Keep(List<Integer> kernels) -> amender.retirements.cancel(kernels);
-            case Amendment.Advance it -> amender.retirements.advance(it.kernel(), it.stage(), it.hasStranded());
+            case Amendment.Emptied(int kernel) -> amender.retirements.close(kernel);
         }
         return amender.draft.finish();
     }
@@ -123,13 +122,9 @@ final class Amender {
         draft.put(node.with(Standing.DRAINING));
     }
 
-    /**
-     * Whether a silent node's replica will leave when its spread kernel is retired. That cannot come first, since the heir may
-     * have a follower in the same lost region.
-     */
+    /** Whether a silent node's replica will be free to leave its region once its spread kernel has been retired. */
     private boolean willGoToItsHeir(Seat seat, Member node) {
-        Retiree retiree = draft.retirees.get(seat.kernel());
-        return retiree != null
+        return draft.replaced.get(seat.kernel()) instanceof Retiree retiree
                 && draft.layout.placement() == Placement.SPREAD
                 && !roll.isPresent(node.id())
                 && seat.region().equals(node.region())
@@ -176,23 +171,12 @@ final class Amender {
 
     private void abandon(List<Integer> kernels) throws Objection {
         List<Seat> lost = new ArrayList<>();
-        Set<Integer> named = new TreeSet<>(kernels);
-        for (int kernel : named) {
+        for (int kernel : new TreeSet<>(kernels)) {
             if (kernel >= draft.kernels().size()) {
                 throw new Objection("there is no kernel " + kernel);
             }
             Seat seat = draft.kernels().get(kernel);
-            Optional<Integer> partner = retirements.partnerOf(kernel);
-            if (partner.isPresent() && !named.contains(partner.get())) {
-                throw new Objection(
-                        "kernels %d and %d are in the middle of a merge, and can only be abandoned together: name both, or restore a backup"
-                                .formatted(kernel, partner.get()));
-            }
-            if (Planner.canChange(seat, roll)
-                    && !roll.hasLostHistory(kernel)
-                    && !roll.isStuck(seat)
-                    && partner.filter(other -> !Planner.isUp(draft.kernels().get(other), roll))
-                            .isEmpty()) {
+            if (Planner.canChange(seat, roll) && !roll.hasLostHistory(kernel) && !roll.isStuck(seat)) {
                 throw new Objection(
                         "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));
             }

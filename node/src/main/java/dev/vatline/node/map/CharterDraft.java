@@ -7,7 +7,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import dev.vatline.platform.wire.Retiree;
+import dev.vatline.platform.wire.Replaced;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,7 +23,7 @@ final class CharterDraft {
 
     final List<Token> tokens;
     final List<Heir> heirs;
-    final SortedMap<Integer, Retiree> retirees;
+    final SortedMap<Integer, Replaced> replaced;
 
     private final Charter base;
     private final List<List<Integer>> firstMembers;
@@ -35,7 +35,7 @@ final class CharterDraft {
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
         heirs = new ArrayList<>(base.map().heirs());
-        retirees = new TreeMap<>(base.map().retirees());
+        replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
     }
 
@@ -51,7 +51,7 @@ final class CharterDraft {
         return seats.subList(1, seats.size());
     }
 
-    /** The keepers' seat, and those of the kernels that have not been abandoned or retired. */
+    /** The keepers' seat, and those of the kernels that have replicas. */
     List<Seat> liveSeats() {
         return seats.stream().filter(seat -> !seat.isGone()).toList();
     }
@@ -71,13 +71,13 @@ final class CharterDraft {
                 && seats.equals(base.seats())
                 && tokens.equals(base.tokens())
                 && heirs.equals(base.map().heirs())
-                && retirees.equals(base.map().retirees())
+                && replaced.equals(base.map().replaced())
                 && layout.equals(base.layout())) {
             return base;
         }
         ClusterMap old = base.map();
         ClusterMap map = new ClusterMap(
-                old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs, retirees);
+                old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs, replaced);
         return new Charter(
                 base.fingerprint(),
                 layout,

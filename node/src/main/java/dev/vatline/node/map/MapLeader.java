@@ -186,7 +186,7 @@ public final class MapLeader {
                     Amendment.Revoke _,
                     Amendment.Repaired _,
                     Amendment.Keep _,
-                    Amendment.Advance _ -> true;
+                    Amendment.Emptied _ -> true;
         };
     }
 
@@ -203,10 +203,7 @@ public final class MapLeader {
                                 .formatted(latest.mainRegion())));
                 return;
             }
-            // A kernel that asks to merge may only be moved to its heir's nodes.
-            boolean isPutOff = amendment instanceof Amendment.Advance
-                    && next.map().retirees().equals(latest.map().retirees());
-            Charter listed = isNew && !isPutOff ? list(next, who, amendment) : next;
+            Charter listed = isNew ? list(next, who, amendment) : next;
             commit(listed, () -> then.accept(confirmation(listed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));

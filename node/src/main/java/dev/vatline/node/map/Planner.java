@@ -25,7 +25,7 @@ import java.util.Optional;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
- * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} or {@link Lodgings} says, or to go home.
+ * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} says, or when its kernel changes region.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
@@ -37,7 +37,7 @@ final class Planner {
 
     private final CharterDraft draft;
     private final CheckIns roll;
-    private final Lodgings lodgings;
+    private final Retirements retirements;
     private final Map<String, List<Integer>> usableByRegion = new LinkedHashMap<>();
     private final int[] replicasOn;
     private final int[] ledBy;
@@ -49,7 +49,7 @@ final class Planner {
     private Planner(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         this.draft = draft;
         this.roll = roll;
-        lodgings = new Lodgings(draft, roll);
+        retirements = new Retirements(draft, roll);
         replicasOn = new int[draft.nodes.size()];
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
@@ -69,13 +69,10 @@ final class Planner {
         Planner planner = new Planner(draft, roll, measurements, rests);
         planner.callOff();
         planner.evacuate();
+        planner.followHeirs();
         planner.cross();
-        planner.lodgings.reunite();
         planner.bringHome();
-        List<Seat> untied = draft.liveSeats().stream()
-                .filter(seat -> !planner.lodgings.isTied(seat.kernel()))
-                .toList();
-        for (Decision decision : Balancer.decide(planner.loads, untied, roll.isCalm())) {
+        for (Decision decision : Balancer.decide(planner.loads, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
@@ -112,11 +109,7 @@ final class Planner {
 
     private void callOff() {
         for (Seat seat : draft.liveSeats()) {
-            new Retreats(draft, roll).of(seat).ifPresent(back -> {
-                count(seat, -1);
-                draft.put(back);
-                count(back, 1);
-            });
+            new Retreats(draft, roll).of(seat).ifPresent(back -> replace(seat, back));
         }
     }
 
@@ -131,8 +124,8 @@ final class Planner {
                     && canChange(seat, roll)) {
                 int from = unfit.get();
                 String region = draft.nodes.get(from).region();
-                lodgings.partnersNode(seat, usable(region))
-                        .or(() -> emptiest(region, seat.holders()).filter(to -> arrivingAt[to] < MAX_ARRIVING))
+                emptiest(region, seat.holders())
+                        .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                         .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
                                 new Shift(seat, from, to),
@@ -157,12 +150,44 @@ final class Planner {
                 .findFirst();
     }
 
+    /** A closed kernel goes to its heir's region. A spread one is just led there, which {@link #bringHome} sees to. */
+    private void followHeirs() {
+        for (Seat seat : draft.liveKernels()) {
+            retirements.destinationOf(seat).ifPresent(region -> {
+                if (draft.layout.placement() != Placement.REGION || areAllIn(region, seat.holders())) {
+                    retirements.arrive(seat, region);
+                } else {
+                    moveWhole(seat, region);
+                }
+            });
+        }
+    }
+
+    /** All replicas go at once, because a group that spans two regions commits nothing once either is lost. */
+    private void moveWhole(Seat seat, String region) {
+        List<Integer> replicas = chooseReplicas(region);
+        if (!replicas.isEmpty() && seat.leaving().isEmpty() && isUp(seat, roll)) {
+            List<Integer> leaving = seat.replicas().stream()
+                    .filter(node -> !replicas.contains(node))
+                    .toList();
+            replace(seat, new Seat(seat.kernel(), seat.region(), replicas, leaving));
+        }
+    }
+
+    private boolean areAllIn(String region, List<Integer> nodes) {
+        return nodes.stream().allMatch(node -> draft.nodes.get(node).region().equals(region));
+    }
+
     private void cross() {
         Crossings crossings = new Crossings(draft, roll, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
-            if (canChange(seat, roll) && !lodgings.isLodger(seat.kernel())) {
+            boolean isFollowingItsHeir = retirements
+                    .destinationOf(seat)
+                    .filter(region -> areAllIn(region, seat.replicas()))
+                    .isPresent();
+            if (canChange(seat, roll) && !isFollowingItsHeir) {
                 crossings
-                        .next(seat, isSteady(seat) && !lodgings.isMerging(seat.kernel()))
+                        .next(seat, isSteady(seat))
                         .ifPresent(crossing -> crossing.regions().stream()
                                 .flatMap(region -> emptiest(region, seat.holders()).stream())
                                 .findFirst()
@@ -173,15 +198,13 @@ final class Planner {
         crossings.finishSpreading();
     }
 
-    /** A spread kernel that was kept after it had moved to its heir's nodes may be led there, and have no replica at home. */
+    /** A spread kernel that has changed its region is still led in the old one, and may have no replica in the new. */
     private void bringHome() {
         for (Seat seat : draft.liveKernels()) {
             int leader = seat.replicas().getFirst();
             if (draft.layout.placement() == Placement.SPREAD
                     && !draft.nodes.get(leader).region().equals(seat.region())
-                    && isSteady(seat)
-                    && !draft.retirees.containsKey(seat.kernel())
-                    && !lodgings.isTied(seat.kernel())) {
+                    && isSteady(seat)) {
                 seat.replicas().stream()
                         .filter(usable(seat.region())::contains)
                         .findFirst()
@@ -191,24 +214,41 @@ final class Planner {
         }
     }
 
+    /** A region gets a new kernel only when it has no closed one left, so kernels never outnumber its most nodes' shares. */
     private void addKernels(String region) {
-        List<Integer> usable = usable(region);
-        long wanted = (long) usable.size() * draft.layout.kernelsPerNode();
-        Retirements retirements = new Retirements(draft, roll);
-        // A kernel that is being merged must know of all the others.
-        long existing = retirements.isAnyMerging() ? wanted : retirements.countKernels(region);
-        for (long i = existing; i < wanted && draft.kernels().size() < Names.MAX_KERNELS; i++) {
-            List<Integer> replicas = new ArrayList<>();
-            replicas.add(Collections.min(usable, fewest(ledBy)));
-            for (String other : followerRegions(region)) {
-                emptiest(other, replicas).ifPresent(replicas::add);
-            }
-            if (replicas.size() < draft.layout.replicas()) {
+        long wanted = (long) usable(region).size() * draft.layout.kernelsPerNode();
+        long existing = retirements.countKernels(region);
+        while (existing < wanted) {
+            List<Integer> replicas = chooseReplicas(region);
+            if (replicas.isEmpty()) {
                 return;
             }
-            draft.addKernel(region, replicas);
-            count(draft.seats.getLast(), 1);
+            Optional<Seat> reopened = retirements.reopenIn(region);
+            if (reopened.isPresent()) {
+                Seat seat = reopened.get();
+                count(seat, 1);
+                if (draft.layout.placement() == Placement.REGION && !areAllIn(region, seat.replicas())) {
+                    moveWhole(seat, region);
+                }
+                existing = retirements.countKernels(region);
+            } else if (draft.kernels().size() < Names.MAX_KERNELS) {
+                draft.addKernel(region, replicas);
+                count(draft.seats.getLast(), 1);
+                existing++;
+            } else {
+                return;
+            }
         }
+    }
+
+    /** The nodes for one more kernel of a region, or none if there are too few. */
+    private List<Integer> chooseReplicas(String region) {
+        List<Integer> replicas = new ArrayList<>();
+        usable(region).stream().min(fewest(ledBy)).ifPresent(replicas::add);
+        for (String other : followerRegions(region)) {
+            emptiest(other, replicas).ifPresent(replicas::add);
+        }
+        return replicas.size() < draft.layout.replicas() ? List.of() : replicas;
     }
 
     private List<String> followerRegions(String region) {
@@ -273,12 +313,14 @@ final class Planner {
             if (node.standing() == Standing.DRAINING
                     && draft.seats.stream().noneMatch(seat -> seat.holders().contains(node.id()))) {
                 draft.put(node.with(Standing.REMOVED));
+                // No later step counts a region that has no node left.
+                var _ = retirements.countKernels(node.region());
             }
         }
     }
 
     private boolean mayEven(Shift shift) {
-        return isSteady(shift.seat()) && !lodgings.isTied(shift.seat().kernel()) && loads.allows(shift);
+        return isSteady(shift.seat()) && !retirements.isClosed(shift.seat().kernel()) && loads.allows(shift);
     }
 
     private boolean isSteady(Seat seat) {
@@ -312,16 +354,19 @@ final class Planner {
     }
 
     private void enter(Decision decision) {
-        Seat next = decision.shift().result();
-        count(decision.shift().seat(), -1);
-        count(next, 1);
-        draft.put(next);
+        replace(decision.shift().seat(), decision.shift().result());
         decisions.add(decision);
     }
 
-    /** The keepers' log is tiny, and a lodger is about to go, so neither is part of any node's load. */
+    private void replace(Seat seat, Seat next) {
+        count(seat, -1);
+        count(next, 1);
+        draft.put(next);
+    }
+
+    /** The keepers' log is tiny, and a closed kernel has no vats, so neither is part of any node's share. */
     private void count(Seat seat, int change) {
-        if (seat.kernel() == Charter.KEEPERS || lodgings.isLodger(seat.kernel())) {
+        if (seat.kernel() == Charter.KEEPERS || retirements.isClosed(seat.kernel())) {
             return;
         }
         ledBy[seat.replicas().getFirst()] += change;

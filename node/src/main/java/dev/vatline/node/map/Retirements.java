@@ -2,17 +2,18 @@ package dev.vatline.node.map;
 
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.map.Amender.Objection;
+import dev.vatline.platform.wire.Alias;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.platform.wire.Replaced;
 import dev.vatline.platform.wire.Retiree;
-import dev.vatline.platform.wire.Retiree.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The changes to a charter that retire kernels. */
+/** The changes to a charter that retire kernels, and open them again. */
 record Retirements(CharterDraft draft, CheckIns roll) {
     /** @param region where their heirs are, or empty for each one's own */
     void start(List<Integer> kernels, String region) throws Objection {
@@ -21,73 +22,80 @@ record Retirements(CharterDraft draft, CheckIns roll) {
                 throw new Objection("there is no kernel " + kernel);
             }
             Seat seat = draft.kernels().get(kernel);
-            if (draft.retirees.containsKey(kernel)) {
+            if (draft.replaced.containsKey(kernel)) {
                 continue;
             }
             if (seat.isGone()) {
                 throw new Objection("kernel %d has been abandoned".formatted(kernel));
             }
             int heir = chooseHeir(seat, region, kernels);
-            draft.retirees.put(kernel, Retiree.starting(kernel, heir));
-            draft.retirees.replaceAll((_, other) -> other.heir() == kernel && other.stage() == Stage.EMPTYING
-                    ? Retiree.starting(other.kernel(), heir)
-                    : other);
+            put(Retiree.starting(kernel, heir));
+            retirees().stream().filter(other -> other.heir() == kernel).forEach(other -> put(other.withHeir(heir)));
         }
     }
 
     void cancel(List<Integer> kernels) throws Objection {
         for (int kernel : kernels) {
-            Retiree retiree = draft.retirees.remove(kernel);
-            if (retiree != null && retiree.stage() != Stage.EMPTYING) {
+            if (draft.replaced.remove(kernel) instanceof Alias alias) {
                 throw new Objection(
-                        "it is too late: kernel %d has been given to kernel %d".formatted(kernel, retiree.heir()));
+                        "an earlier release merged kernel %d into kernel %d".formatted(kernel, alias.heir()));
             }
         }
     }
 
-    /** Takes the word of a kernel's leader that it is ready for the next stage. */
-    void advance(int kernel, Stage next, boolean hasStranded) throws Objection {
-        Retiree retiree = draft.retirees.get(kernel);
-        if (retiree == null || retiree.stage() == next || retiree.stage().next() != next) {
-            return;
-        }
-        if (next == Stage.MERGING && !new Lodgings(draft, roll).arrange(retiree)) {
-            return;
-        }
-        if (next == Stage.MERGING && (isAnyMerging() || draft.heirs.stream().anyMatch(heir -> !heir.isRepaired()))) {
-            throw new Objection("another kernel is being merged or abandoned");
-        }
-        // A merge cannot be taken back, and it ends only when every kernel has answered.
-        if (next == Stage.MERGING && !draft.liveKernels().stream().allMatch(seat -> Planner.isUp(seat, roll))) {
-            throw new Objection("a kernel is down");
-        }
-        draft.retirees.put(kernel, retiree.at(next, hasStranded));
-        if (next == Stage.RETIRED) {
-            draft.put(new Seat(kernel, draft.kernels().get(kernel).region(), List.of(), List.of()));
+    /** Takes the word of a kernel's leader that its vats have left. */
+    void close(int kernel) {
+        if (draft.replaced.get(kernel) instanceof Retiree retiree) {
+            put(retiree.closed());
         }
     }
 
-    boolean isAnyMerging() {
-        return draft.retirees.values().stream().anyMatch(Retiree::isMerging);
+    boolean isClosed(int kernel) {
+        return draft.replaced.get(kernel) instanceof Retiree retiree && retiree.isClosed();
     }
 
-    /** The other kernel of a merge that this one is in the middle of. */
-    Optional<Integer> partnerOf(int kernel) {
-        return draft.retirees.values().stream()
-                .filter(retiree -> retiree.isMerging() && (retiree.kernel() == kernel || retiree.heir() == kernel))
-                .map(retiree -> retiree.kernel() == kernel ? retiree.heir() : retiree.kernel())
-                .findFirst();
+    /** The region that a closed kernel has yet to follow its heir to. */
+    Optional<String> destinationOf(Seat seat) {
+        return draft.replaced.get(seat.kernel()) instanceof Retiree retiree && retiree.isClosed()
+                ? Optional.of(regionOf(retiree.heir())).filter(region -> !region.equals(seat.region()))
+                : Optional.empty();
     }
 
-    /** Ends the retirements that lost kernels had a part in. Returns the retired kernels that are lost with them. */
+    /** Makes a closed kernel belong to another region. */
+    void arrive(Seat seat, String region) {
+        if (draft.replaced.get(seat.kernel()) instanceof Retiree retiree) {
+            put(retiree.movedFrom(seat.region()));
+            draft.put(new Seat(seat.kernel(), region, seat.replicas(), seat.leaving()));
+        }
+    }
+
+    /** Opens a kernel again for a region that needs one more: its own, or one that came from a region which has shrunk since. */
+    Optional<Seat> reopenIn(String region) {
+        Optional<Seat> chosen = retirees().stream()
+                .filter(retiree -> retiree.isCounted()
+                        ? retiree.isClosed() && regionWhenOpen(retiree).equals(region)
+                        : regionWhenOpen(retiree).equals(region)
+                                || regionOf(retiree.kernel()).equals(region))
+                .min(Comparator.comparing(Retiree::isCounted)
+                        .thenComparing(retiree -> !regionWhenOpen(retiree).equals(region)))
+                .map(retiree -> draft.kernels().get(retiree.kernel()))
+                .map(seat -> new Seat(seat.kernel(), region, seat.replicas(), seat.leaving()));
+        chosen.ifPresent(seat -> {
+            draft.replaced.remove(seat.kernel());
+            draft.put(seat);
+        });
+        return chosen;
+    }
+
+    /** Reopens the kernels whose heirs are lost. Returns the aliases of lost kernels, which are lost with them. */
     List<Integer> abandon(Set<Integer> lost) {
-        List<Retiree> ended = draft.retirees.values().stream()
-                .filter(retiree -> lost.contains(retiree.kernel()) || lost.contains(holder(retiree.heir())))
+        List<Replaced> ended = draft.replaced.values().stream()
+                .filter(entry -> lost.contains(entry.kernel()) || lost.contains(meaningOf(entry.heir())))
                 .toList();
-        ended.forEach(retiree -> draft.retirees.remove(retiree.kernel()));
+        ended.forEach(entry -> draft.replaced.remove(entry.kernel()));
         return ended.stream()
-                .filter(retiree -> retiree.stage() == Stage.RETIRED)
-                .map(Retiree::kernel)
+                .filter(Alias.class::isInstance)
+                .map(Replaced::kernel)
                 .toList();
     }
 
@@ -97,11 +105,10 @@ record Retirements(CharterDraft draft, CheckIns roll) {
                 .filter(node -> node.region().equals(region) && node.standing() == Standing.ACTIVE)
                 .count();
         long count = staying(region).size();
-        for (Retiree retiree : List.copyOf(draft.retirees.values())) {
-            if (retiree.isCounted()
-                    && draft.kernels().get(retiree.kernel()).region().equals(region)) {
+        for (Replaced entry : List.copyOf(draft.replaced.values())) {
+            if (entry.isCounted() && regionWhenOpen(entry).equals(region)) {
                 boolean hasRoom = count < nodes * draft.layout.kernelsPerNode();
-                draft.retirees.put(retiree.kernel(), hasRoom ? retiree : retiree.uncounted());
+                put(hasRoom ? entry : entry.uncounted());
                 count += hasRoom ? 1 : 0;
             }
         }
@@ -120,8 +127,8 @@ record Retirements(CharterDraft draft, CheckIns roll) {
                     .formatted(seat.kernel(), candidates));
         }
         return running.stream()
-                .min(Comparator.comparingLong(kernel -> draft.retirees.values().stream()
-                        .filter(retiree -> holder(retiree.heir()) == kernel)
+                .min(Comparator.comparingLong(kernel -> retirees().stream()
+                        .filter(retiree -> retiree.heir() == kernel)
                         .count()))
                 .orElseThrow(() -> new Objection(
                         region.isEmpty()
@@ -132,14 +139,32 @@ record Retirements(CharterDraft draft, CheckIns roll) {
 
     private List<Integer> staying(String region) {
         return draft.liveKernels().stream()
-                .filter(seat -> seat.region().equals(region) && !draft.retirees.containsKey(seat.kernel()))
+                .filter(seat -> seat.region().equals(region) && !draft.replaced.containsKey(seat.kernel()))
                 .map(Seat::kernel)
                 .toList();
     }
 
-    /** The kernel itself, or the last heir of one that has been retired. */
-    private int holder(int kernel) {
-        Retiree retiree = draft.retirees.get(kernel);
-        return retiree != null && retiree.stage() == Stage.RETIRED ? holder(retiree.heir()) : kernel;
+    private List<Retiree> retirees() {
+        return draft.replaced.values().stream()
+                .filter(Retiree.class::isInstance)
+                .map(Retiree.class::cast)
+                .toList();
+    }
+
+    private void put(Replaced entry) {
+        draft.replaced.put(entry.kernel(), entry);
+    }
+
+    private String regionOf(int kernel) {
+        return draft.kernels().get(kernel).region();
+    }
+
+    private String regionWhenOpen(Replaced entry) {
+        String region = regionOf(entry.kernel());
+        return entry instanceof Retiree retiree ? retiree.formerRegionOr(region) : region;
+    }
+
+    private int meaningOf(int kernel) {
+        return draft.replaced.get(kernel) instanceof Alias alias ? meaningOf(alias.heir()) : kernel;
     }
 }

@@ -82,7 +82,7 @@ final class SecondRegion {
     /** Giving the other region up cannot wait for it, and a kernel's own step is confirmed to nobody. */
     private boolean isExempt(Charter charter, Amendment amendment) {
         return switch (amendment) {
-            case Amendment.Abandon _, Amendment.Repaired _, Amendment.Advance _ -> true;
+            case Amendment.Abandon _, Amendment.Repaired _, Amendment.Emptied _ -> true;
             case Amendment.Drain(String name) -> isSilentOutside(charter, name);
             case Amendment.Add _,
                     Amendment.Replace _,

@@ -2,7 +2,6 @@ package dev.vatline.node.replica;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.LostHistoryException;
-import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.kernel.store.Restored;
@@ -257,9 +256,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
     public void attach(Visitor client) {
         int leader = leader().node();
-        if (driver != null && driver.kernel().mergeProgress() == MergeProgress.MERGING) {
-            client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is being merged into another");
-        } else if (driver != null) {
+        if (driver != null) {
             client.serve(driver);
         } else if (!problem.isEmpty() && !HistoryCheck.isWait(problem) && replica.leader() == self) {
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is not serving: " + problem);
@@ -555,9 +552,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         if (driver != null && map.liveKernels().size() < map.kernels().size()) {
             driver.tell(kernel -> {
                 map.heirs().forEach(heir -> kernel.abandon(heir.abandoned(), heir.isRepaired()));
-                map.retirees().values().stream()
-                        .filter(retiree -> map.isRetired(retiree.kernel()))
-                        .forEach(retiree -> kernel.retired(retiree.kernel(), retiree.heir(), retiree.hasStranded()));
+                map.aliases().forEach(alias -> kernel.alias(alias.kernel(), alias.heir(), alias.hasStranded()));
             });
         }
     }

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param directoryKernels kernels below this number existed when the cluster was founded. It never changes, so names
  *     can be hashed over them.
  * @param nodes by number. A node that has left keeps its entry, and no number is used twice.
- * @param kernels by number. A kernel keeps its entry, and never changes its region.
+ * @param kernels by number. A kernel keeps its entry, and changes its region only while it is retired.
  * @param heirs one for each abandoned kernel, in their order
- * @param retirees by kernel
+ * @param replaced by kernel
  */
 public record ClusterMap(
         String cluster,
@@ -34,7 +34,7 @@ public record ClusterMap(
         List<Member> nodes,
         List<Seat> kernels,
         List<Heir> heirs,
-        SortedMap<Integer, Retiree> retirees) {
+        SortedMap<Integer, Replaced> replaced) {
     /** In place of a node's number. */
     public static final int NOBODY = -1;
 
@@ -70,7 +70,7 @@ public record ClusterMap(
     /**
      * Where one kernel lives.
      *
-     * @param replicas the nodes that should hold it. The first leads whenever it can. An abandoned or retired kernel has none.
+     * @param replicas the nodes that should hold it. The first leads whenever it can. An abandoned kernel or an alias has none.
      * @param leaving nodes that hold it until the replicas that replace them have caught up
      */
     public record Seat(int kernel, String region, List<Integer> replicas, List<Integer> leaving) {
@@ -111,7 +111,7 @@ public record ClusterMap(
         nodes = List.copyOf(nodes);
         kernels = List.copyOf(kernels);
         heirs = List.copyOf(heirs);
-        retirees = Collections.unmodifiableSortedMap(new TreeMap<>(retirees));
+        replaced = Collections.unmodifiableSortedMap(new TreeMap<>(replaced));
     }
 
     /** With no abandoned or retiring kernel. */
@@ -119,11 +119,16 @@ public record ClusterMap(
         this(cluster, version, directoryKernels, nodes, kernels, List.of(), new TreeMap<>());
     }
 
-    /** The kernels that have not been abandoned or retired. */
+    /** The kernels that have replicas, retired ones too. */
     public List<Seat> liveKernels() {
-        return heirs.isEmpty() && retirees.isEmpty()
+        return heirs.isEmpty() && replaced.isEmpty()
                 ? kernels
                 : kernels.stream().filter(seat -> !seat.isGone()).toList();
+    }
+
+    /** The kernels that take new vats and sessions. */
+    public List<Seat> openKernels() {
+        return liveKernels().stream().filter(seat -> !isReplaced(seat.kernel)).toList();
     }
 
     /** Whether a name is that of a former node. Its certificate is still valid, but must no longer be believed. */
@@ -140,29 +145,47 @@ public record ClusterMap(
     }
 
     public boolean isAbandoned(int kernel) {
-        return kernel(kernel).isGone() && !retirees.containsKey(kernel);
+        return kernel(kernel).isGone() && !isReplaced(kernel);
     }
 
+    public boolean isReplaced(int kernel) {
+        return replaced.containsKey(kernel);
+    }
+
+    /** Whether a kernel's retirement is over: its vats have left, and it is in its heir's region. */
     public boolean isRetired(int kernel) {
-        return kernel(kernel).isGone() && retirees.containsKey(kernel);
+        Replaced entry = replaced.get(kernel);
+        return entry instanceof Retiree it
+                ? it.isClosed() && kernel(kernel).region.equals(kernel(it.heir()).region)
+                : entry instanceof Alias;
     }
 
-    public boolean isAnyMerging() {
-        return retirees.values().stream().anyMatch(Retiree::isMerging);
+    public boolean isBeingRetired(int kernel) {
+        return isReplaced(kernel) && !isRetired(kernel);
     }
 
-    /** The kernel that has a kernel's sessions and promises: itself, or its last heir. */
+    public List<Alias> aliases() {
+        return replaced.values().stream()
+                .filter(Alias.class::isInstance)
+                .map(Alias.class::cast)
+                .toList();
+    }
+
+    /** The kernel that a number stands for, which is another only for an {@link Alias}. */
     public int successorOf(int kernel) {
-        Retiree retiree = retirees.get(kernel);
-        return retiree == null || retiree.stage().compareTo(Retiree.Stage.MERGED) < 0
-                ? kernel
-                : successorOf(retiree.heir());
+        return replaced.get(kernel) instanceof Alias alias ? successorOf(alias.heir()) : kernel;
     }
 
-    /** As {@link #successorOf}, once every retirement that is under way has ended. */
+    /** The open kernel that gets the new vats and sessions that ask for this one. */
     public int destinationOf(int kernel) {
-        Retiree retiree = retirees.get(kernel);
-        return retiree == null ? kernel : destinationOf(retiree.heir());
+        Replaced entry = replaced.get(kernel);
+        return entry == null ? kernel : destinationOf(entry.heir());
+    }
+
+    /** The region in which a kernel last took new vats. */
+    public String regionWhenOpen(int kernel) {
+        String region = kernel(kernel).region;
+        return replaced.get(kernel) instanceof Retiree retiree ? retiree.formerRegionOr(region) : region;
     }
 
     /** The kernels that cannot go on without a region, since it has most of their replicas. */
@@ -227,9 +250,9 @@ public record ClusterMap(
 
     public void write(Encoder out) {
         out.text(cluster).number(version);
-        if (!retirees.isEmpty()) {
-            // No directory has zero kernels, so this says that retirees come first.
-            out.number(0).list(List.copyOf(retirees.values()), Retiree::write);
+        if (!replaced.isEmpty()) {
+            // No directory has zero kernels, so this says that these come first.
+            out.number(0).list(List.copyOf(replaced.values()), Replaced::write);
         }
         out.number(directoryKernels);
         out.list(nodes, Member::write).list(kernels, Seat::write);
@@ -240,20 +263,20 @@ public record ClusterMap(
         String cluster = in.text();
         long version = in.number();
         int first = in.count();
-        SortedMap<Integer, Retiree> retirees = new TreeMap<>();
+        SortedMap<Integer, Replaced> replaced = new TreeMap<>();
         if (first == 0) {
-            in.list(Retiree::read).forEach(retiree -> retirees.put(retiree.kernel(), retiree));
+            in.list(Replaced::read).forEach(entry -> replaced.put(entry.kernel(), entry));
         }
         ClusterMap seats = new ClusterMap(
                 cluster, version, first == 0 ? in.count() : first, in.list(Member::read), in.list(Seat::read));
         List<Heir> heirs = new ArrayList<>();
         for (Seat seat : seats.kernels) {
-            if (seat.isGone() && !retirees.containsKey(seat.kernel)) {
+            if (seat.isGone() && !replaced.containsKey(seat.kernel)) {
                 heirs.add(new Heir(seat.kernel, in.below(seats.kernels.size()), in.flag()));
             }
         }
         ClusterMap map = new ClusterMap(
-                seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs, retirees);
+                seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs, replaced);
         for (int id = 0; id < map.nodes.size(); id++) {
             if (map.node(id).id != id) {
                 throw new MalformedException("the map's nodes are out of order");
@@ -266,20 +289,20 @@ public record ClusterMap(
                 throw new MalformedException("the map's entry for kernel " + id + " is not valid");
             }
         }
-        if (!map.hasValidRetirees()) {
+        if (!map.hasValidHeirs()) {
             throw new MalformedException("the map's retired kernels do not lead to others");
         }
         return map;
     }
 
     /** Whether the heirs of each retiring kernel end at one that stays. */
-    private boolean hasValidRetirees() {
-        for (int kernel : retirees.keySet()) {
+    private boolean hasValidHeirs() {
+        for (int kernel : replaced.keySet()) {
             int next = kernel;
-            for (int steps = 0; steps < retirees.size() && retirees.containsKey(next); steps++) {
-                next = Objects.requireNonNull(retirees.get(next)).heir();
+            for (int steps = 0; steps < replaced.size() && replaced.containsKey(next); steps++) {
+                next = Objects.requireNonNull(replaced.get(next)).heir();
             }
-            if (Math.max(kernel, next) >= kernels.size() || retirees.containsKey(next)) {
+            if (Math.max(kernel, next) >= kernels.size() || replaced.containsKey(next)) {
                 return false;
             }
         }

@@ -1,57 +1,37 @@
 package dev.vatline.platform.wire;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
-
 /**
- * A kernel that is being retired, or has been. Its number then stands for its heir.
+ * A kernel that takes no new vats or sessions. It keeps the sessions, promises and names that it has, and goes on serving them.
  *
- * @param isCounted whether it still counts toward its region's kernels, so that no new one is made in its place
- * @param hasStranded whether frames were stranded in it that some reference may still follow
+ * @param heir the open kernel that gets its placed vats, and whatever is asked for by its number
+ * @param isClosed whether its vats have left
+ * @param formerRegion where it was retired, if it has followed its heir to another region, and otherwise empty
  */
-public record Retiree(int kernel, int heir, Stage stage, boolean isCounted, boolean hasStranded) {
-    /** Stored by position. */
-    public enum Stage {
-        /** Its vats are moving out. Only this stage can be cancelled. */
-        EMPTYING,
-        /** It is giving its sessions, its promises and its part of the directory to its heir. */
-        MERGING,
-        /** Its heir serves its clients, and it passes on what other kernels still send to it. */
-        MERGED,
-        /** It has no replicas any more. */
-        RETIRED;
-
-        public Stage next() {
-            return switch (this) {
-                case EMPTYING -> MERGING;
-                case MERGING -> MERGED;
-                case MERGED, RETIRED -> RETIRED;
-            };
-        }
-    }
+public record Retiree(int kernel, int heir, boolean isClosed, boolean isCounted, String formerRegion)
+        implements Replaced {
 
     public static Retiree starting(int kernel, int heir) {
-        return new Retiree(kernel, heir, Stage.EMPTYING, true, false);
+        return new Retiree(kernel, heir, false, true, "");
     }
 
-    public Retiree at(Stage next, boolean isAnyStranded) {
-        return new Retiree(kernel, heir, next, isCounted, isAnyStranded);
+    public Retiree closed() {
+        return new Retiree(kernel, heir, true, isCounted, formerRegion);
     }
 
+    @Override
     public Retiree uncounted() {
-        return new Retiree(kernel, heir, stage, false, hasStranded);
+        return new Retiree(kernel, heir, isClosed, false, formerRegion);
     }
 
-    /** Whether it and its heir now depend on each other. One kernel at a time can be in that state. */
-    public boolean isMerging() {
-        return stage == Stage.MERGING || stage == Stage.MERGED;
+    public Retiree withHeir(int next) {
+        return new Retiree(kernel, next, isClosed, isCounted, formerRegion);
     }
 
-    void write(Encoder out) {
-        out.number(kernel).number(heir).choice(stage).flag(isCounted).flag(hasStranded);
+    public Retiree movedFrom(String region) {
+        return new Retiree(kernel, heir, isClosed, isCounted, formerRegionOr(region));
     }
 
-    static Retiree read(Decoder in) {
-        return new Retiree(in.count(), in.count(), in.choice(Stage.values()), in.flag(), in.flag());
+    public String formerRegionOr(String present) {
+        return formerRegion.isEmpty() ? present : formerRegion;
     }
 }

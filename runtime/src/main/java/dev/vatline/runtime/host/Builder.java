@@ -62,7 +62,7 @@ record Builder(
         TurnScope scope = hosts.scope();
         NameHandle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
         if (Names.maker(root.name()) != hosts.ownKernel()) {
-            // This host's kernel has been merged into another, whose own host keeps the programs that run there.
+            // This host's number is an alias of another kernel, whose own host keeps the programs that run there.
             return hosts.at(Names.maker(root.name())).build(order);
         }
         Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), scope);

@@ -80,17 +80,13 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
         return candidates[Math.floorMod(hash(name), candidates.length)];
     }
 
-    /** The host of a retired kernel lives on, in its heir. */
+    /** A retired kernel keeps its host, and so does an alias. */
     IntStream liveKernels() {
         return IntStream.range(0, topology.regions().size()).filter(kernel -> !topology.isAbandoned(kernel));
     }
 
-    boolean isRetiring(int kernel) {
-        return topology.destinationOf(kernel) != kernel;
-    }
-
     private IntStream stayingKernels() {
-        return liveKernels().filter(kernel -> !isRetiring(kernel));
+        return liveKernels().filter(kernel -> !topology.isRetiring(kernel));
     }
 
     /** Empty for a kernel that is too new for this node's map. */

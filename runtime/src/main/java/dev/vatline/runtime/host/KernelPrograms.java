@@ -92,6 +92,11 @@ public final class KernelPrograms implements Programs {
     }
 
     @Override
+    public boolean isRetiring(int kernel) {
+        return topology.isRetiring(kernel);
+    }
+
+    @Override
     public boolean isKernel(int kernel) {
         return kernel < topology.regions().size();
     }

@@ -51,7 +51,8 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         }
         int source = hosts.kernelOf(vat);
         boolean isInRegion = move.region().equals(Optional.of(hosts.regionOf(source)));
-        boolean isEvicted = move.authority() == Move.Authority.BALANCING && hosts.isRetiring(source);
+        boolean isEvicted =
+                move.authority() == Move.Authority.BALANCING && hosts.topology().isRetiring(source);
         // Tied vats stay together: asking for their own retiring kernel sends them all to its heir.
         Optional<Integer> wanted =
                 isEvicted && !vat.tie().equals(Optional.of(Tie.NONE)) ? Optional.of(source) : move.kernel();

@@ -62,20 +62,21 @@ final class RetiringOperator {
         awaitAnswers();
         for (int round = 0; round < MOST_ROUNDS; round++) {
             ClusterMap map = world.map();
-            List<Retiree> unfinished = map.retirees().values().stream()
-                    .filter(retiree -> !map.isRetired(retiree.kernel()))
-                    .toList();
+            List<Integer> unfinished =
+                    map.replaced().keySet().stream().filter(map::isBeingRetired).toList();
             if (unfinished.isEmpty()) {
                 return;
             }
-            for (Retiree retiree : unfinished) {
-                if (retiree.stage() == Retiree.Stage.EMPTYING && round >= EMPTYING_ROUNDS) {
+            for (int kernel : unfinished) {
+                if (map.replaced().get(kernel) instanceof Retiree retiree
+                        && !retiree.isClosed()
+                        && round >= EMPTYING_ROUNDS) {
                     world.await(
                             admin.ask(new AdminRequest.Amend(new Amendment.Keep(List.of(retiree.kernel()))), PATIENCE));
                 }
             }
             world.run(Duration.ofSeconds(2));
         }
-        throw world.failure("kernels were never retired: " + world.map().retirees());
+        throw world.failure("kernels were never retired: " + world.map().replaced());
     }
 }

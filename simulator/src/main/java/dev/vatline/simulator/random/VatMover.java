@@ -92,7 +92,7 @@ final class VatMover {
                                 }
                                 if (error == null
                                         && (entry.kernel() == kernel
-                                                || world.map().retirees().containsKey(kernel)
+                                                || world.map().isReplaced(kernel)
                                                 || world.map().isAbandoned(kernel))) {
                                     moveSoon(vat, done);
                                 } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {

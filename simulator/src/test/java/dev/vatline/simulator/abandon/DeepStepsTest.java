@@ -54,7 +54,7 @@ class DeepStepsTest {
 
     enum Event {
         MOVES,
-        MERGE,
+        RETIREMENT,
         RESTARTS,
         LOSS
     }
@@ -112,7 +112,7 @@ class DeepStepsTest {
                     site.client.await(site.startMove(move % 2 == 0 ? "ann" : "bob", (move + 2) % 4));
                 }
             }
-            case MERGE -> {
+            case RETIREMENT -> {
                 site.amend(new Amendment.Retire(List.of(1, 3), ""));
                 world.runUntil(() -> world.map().isRetired(1) && world.map().isRetired(3));
             }

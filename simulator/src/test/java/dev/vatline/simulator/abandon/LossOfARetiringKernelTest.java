@@ -6,12 +6,10 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,9 +27,9 @@ class LossOfARetiringKernelTest {
 
     @ParameterizedTest
     @CsvSource({"1, 0", "1, 150", "1, 400", "3, 0", "3, 150", "3, 400"})
-    void aRegionThatIsLostDuringTheMergeTakesNeitherKernel(int replicas, int afterMillis) {
+    void aRegionThatIsLostJustAfterTheRetirementTakesNeitherKernel(int replicas, int afterMillis) {
         startRetiring(replicas, "east");
-        world.runUntil(() -> world.map().isAnyMerging());
+        world.runUntil(() -> world.map().isRetired(RETIRING));
         world.run(Duration.ofMillis(afterMillis));
 
         loseTheSouth();
@@ -51,7 +49,7 @@ class LossOfARetiringKernelTest {
 
             loseTheSouth();
 
-            world.runUntil(() -> world.map().kernel(RETIRING).isGone());
+            world.runUntil(() -> !world.map().isBeingRetired(RETIRING));
             assertThatTheBookIsWhole();
         }
     }
@@ -93,17 +91,6 @@ class LossOfARetiringKernelTest {
     }
 
     @Test
-    void aLoneReplicasNodeThatIsLostDuringTheMergeDoesNotTakeItsNeighbour() {
-        startRetiring(1, "");
-        world.runUntil(() -> world.map().isAnyMerging());
-
-        world.node("south-0").destroy();
-
-        world.runUntil(() -> world.map().isRetired(RETIRING));
-        assertThatTheBookIsWhole();
-    }
-
-    @Test
     void aKernelThatIsKeptAfterAllGoesHome() {
         startRetiring(3, "east");
         world.runUntil(() -> !world.map().kernel(RETIRING).leaving().isEmpty());
@@ -116,71 +103,18 @@ class LossOfARetiringKernelTest {
         assertThat(site.writeFrom(0, "late", "first")).containsExactly("first");
     }
 
-    /** The heir has other nodes than those two. The kernel is lost alone, or has got away. */
-    @ParameterizedTest
-    @CsvSource({"false, 0", "false, 150", "false, 400", "true, 0", "true, 150", "true, 400"})
-    void twoNodesThatAreLostDuringAMergeWithinTheirRegionDoNotTakeTheHeir(boolean isSpread, int afterMillis) {
-        List<Integer> own = startRetiringAmongFive(isSpread);
-        world.runUntil(() -> world.map().isAnyMerging());
-        world.run(Duration.ofMillis(afterMillis));
-
-        loseForGood(own);
-
-        world.runUntil(() -> world.map().isRetired(13));
-        assertThatTheBookIsWhole();
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 200, 400, 600, 900, 1250, 2000})
-    void norDoTwoThatAreLostBeforeIt(int afterMillis) {
+    void twoOfItsNodesThatAreLostMeanwhileDoNotTakeTheHeir(int afterMillis) {
         for (boolean isSpread : List.of(false, true)) {
             List<Integer> own = startRetiringAmongFive(isSpread);
             world.run(Duration.ofMillis(afterMillis));
 
             loseForGood(own);
 
-            world.runUntil(() -> world.map().kernel(13).isGone());
+            world.runUntil(() -> !world.map().isBeingRetired(13));
             assertThatTheBookIsWhole();
         }
-    }
-
-    /** The west is cut off, which keeps the merge from ending. */
-    @Test
-    void replicasThatAreRebuiltDuringAMergeStayTogether() {
-        int retiring = 14;
-        startAmongFive(false);
-        site.amend(new Amendment.Retire(List.of(retiring), ""));
-        world.runUntil(() -> world.map().isAnyMerging());
-        world.isolate("west");
-        int dead = world.map().kernel(heir).replicas().getLast();
-
-        world.node(world.map().node(dead).name()).destroy();
-        world.runUntil(() -> !world.map().kernel(heir).replicas().contains(dead));
-
-        assertThat(world.map().isAnyMerging()).isTrue();
-        assertThat(world.map().kernel(retiring).replicas())
-                .containsExactlyInAnyOrderElementsOf(world.map().kernel(heir).replicas());
-        world.heal();
-        world.runUntil(() -> world.map().isRetired(retiring));
-        assertThatTheBookIsWhole();
-    }
-
-    @Test
-    void soDoThoseOfAClusterThatIsSpreadMeanwhile() {
-        startRetiringAmongFive(false);
-        world.runUntil(() -> world.map().isAnyMerging());
-        Cut slow = world.network()
-                .freeze(world.leaderOf(4).host(), world.leaderOf(13).host());
-
-        site.amend(new Amendment.Place(Placement.SPREAD));
-        world.run(Duration.ofSeconds(2));
-
-        assertThat(world.map().isAnyMerging()).isTrue();
-        assertThat(world.map().kernel(13).replicas())
-                .containsExactlyInAnyOrderElementsOf(world.map().kernel(heir).replicas());
-        slow.mend();
-        world.runUntil(() -> world.leaderOf(0).charter().layout().placement() == Placement.SPREAD);
-        assertThatTheBookIsWhole();
     }
 
     private void startAmongFive(boolean isSpread) {

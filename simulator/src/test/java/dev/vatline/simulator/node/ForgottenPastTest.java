@@ -86,31 +86,6 @@ class ForgottenPastTest {
         assertThat(count(2)).isEqualTo(2);
     }
 
-    /** A kernel with no vats to move sets out for its heir's node at once. */
-    @Test
-    void norDoesOneThatIsBeingRetired() {
-        start(1);
-        int retired = KERNEL + 1;
-        SimulatedNode home = world.leaderOf(retired);
-        SimulatedNode heir = world.leaderOf(KERNEL);
-        Image real = heir.saveDisk();
-        heir.loseDataFolder();
-        heir.restart();
-        // Any later, it would count as down, and another heir would be chosen.
-        world.run(Duration.ofSeconds(4));
-
-        Operator operator = new Operator(world, "east");
-        operator.amend(new Amendment.Retire(List.of(retired), ""));
-        assertThat(world.runUntil(() -> !world.map().kernel(retired).leaving().isEmpty(), A_WHILE))
-                .as("it sets out")
-                .isFalse();
-        assertThat(world.leaderOf(retired).name()).isEqualTo(home.name());
-
-        putBack(Map.of(heir, real));
-        operator.await(reports -> reports.map().isRetired(retired));
-        assertThat(count(2)).isEqualTo(2);
-    }
-
     @Test
     void nothingIsConfirmedBeforeTheKeepersKnowThatTheKernelHasBegun() {
         world = World.plan().replicas(1).start();

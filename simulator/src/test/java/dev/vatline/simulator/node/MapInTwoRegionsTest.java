@@ -198,7 +198,7 @@ class MapInTwoRegionsTest {
     @Test
     void theNodesOfALostSecondRegionCanBeDrainedOnceItHasNoKernels() {
         operator.amend(new Amendment.Retire(List.of(3, 4, 5), "east"));
-        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        operator.awaitMap(map -> map.regions().size() == 1);
         world.nodesIn("west").forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(15));
 
@@ -212,7 +212,7 @@ class MapInTwoRegionsTest {
     @ValueSource(booleans = {false, true})
     void theOnlyNodeOfASecondRegionCanBeReplaced(boolean startsFirst) {
         operator.amend(new Amendment.Retire(List.of(3, 4, 5), "east"));
-        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        operator.awaitMap(map -> map.regions().size() == 1);
         operator.amend(new Amendment.Drain("west-1"));
         operator.amend(new Amendment.Drain("west-2"));
         operator.awaitHealthy();

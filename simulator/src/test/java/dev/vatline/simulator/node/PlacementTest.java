@@ -94,7 +94,7 @@ class PlacementTest {
         Traffic.Tally tally = client.await(Traffic.create(client, "tally", 6));
         assertThat(client.await(tally.count(1))).isOne();
         operator.amend(new Amendment.Retire(List.of(6, 7, 8), "east"));
-        operator.awaitMap(map -> map.liveKernels().size() == 6);
+        operator.awaitMap(map -> map.regions().size() == 2);
         Runnable lose = () -> world.nodesIn("south").forEach(SimulatedNode::destroy);
         if (lostAfterMillis < 0) {
             lose.run();

@@ -7,7 +7,6 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -19,14 +18,13 @@ import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
-import dev.vatline.platform.wire.Retiree;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.Plan;
-import dev.vatline.simulator.Shards;
-import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic.Counter;
 import dev.vatline.simulator.node.Traffic.Tally;
+import dev.vatline.values.directory.Move;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,6 +32,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What random runs with retirements do not look at. Kernels 0 and 1 are in the east, and 2 and 3 in the west. */
 class RetirementTest {
@@ -57,7 +57,7 @@ class RetirementTest {
         }
 
         traffic.finish();
-        assertThat(operator.awaitHealthy().liveKernels()).hasSize(2);
+        assertThat(operator.awaitHealthy().openKernels()).hasSize(2);
         world.assertTablesEmpty();
     }
 
@@ -66,7 +66,7 @@ class RetirementTest {
         World large = World.plan().regions("east", "west").start();
         Operator western = new Operator(large, "west");
         western.amend(new Amendment.Retire(List.of(0, 1, 2), "west"));
-        western.awaitMap(map -> map.liveKernels().size() == 3);
+        western.awaitMap(map -> map.regions().equals(List.of("west")));
 
         for (String node : List.of("east-2", "east-0", "east-1")) {
             western.amend(new Amendment.Drain(node));
@@ -78,40 +78,7 @@ class RetirementTest {
     }
 
     @Test
-    void aRegionThatIsCutOffFromTheMapDuringAMergeServesItsOwnClients() {
-        Client client = world.clientProcess("teller", "west", options -> options.onKernel(2))
-                .client();
-        String name = IntStream.range(0, 100)
-                .mapToObj(n -> "tally" + n)
-                .filter(candidate -> Shards.numberOf(candidate, world) == 2)
-                .findFirst()
-                .orElseThrow();
-        Tally tally = client.await(Traffic.create(client, name, 3));
-        operator.amend(new Amendment.Retire(List.of(2), ""));
-        world.runUntil(() -> world.map().isAnyMerging());
-        world.runUntil(() -> world.kernel(2).mergeProgress() == MergeProgress.MERGING);
-        world.isolate("west");
-
-        Promise<Long> count = tally.count(1);
-
-        assertThat(world.runUntil(count::isSettled, Duration.ofSeconds(30))).isTrue();
-        assertThat(client.await(count)).isOne();
-
-        SimulatedNode shared = world.leaderOf(2);
-        shared.crash();
-        shared.restart();
-        Client late = world.clientProcess("late", "west", options -> options.onKernel(2))
-                .client();
-        assertThat(late.await(late.lookup(name, Tally.class).count(2))).isEqualTo(2);
-        assertThat(world.map().successorOf(2)).isEqualTo(2);
-
-        world.heal();
-        operator.awaitMap(map -> map.isRetired(2));
-        assertThat(client.await(tally.count(3))).isEqualTo(3);
-    }
-
-    @Test
-    void namesPromisesSessionsAndKeysOutliveTwoMerges() {
+    void namesPromisesSessionsAndKeysOutliveTwoRetirements() {
         Client client = world.clientProcess(
                         "teller", "west", options -> options.named("teller").onKernel(3))
                 .client();
@@ -125,13 +92,23 @@ class RetirementTest {
 
         retire("", 3);
         retire("east", 2);
-        int heir = world.map().successorOf(3);
+        int heir = world.map().destinationOf(3);
         later.resolver().resolve(tallies.getFirst());
 
         assertThat(client.await(held)).isEqualTo(2);
         assertThat(client.await(client.once("first", () -> tallies.getFirst().count(1))))
                 .isOne();
-        assertThat(client.kernel()).isEqualTo(heir);
+        operator.awaitMap(map -> map.isRetired(3));
+        assertThat(world.leaderOf(3).name()).startsWith("east");
+        client.close();
+        Client next = world.clientProcess("next", "west", options -> options.named("teller"))
+                .client();
+        assertThat(next.kernel()).as("of an old session").isEqualTo(3);
+        assertThat(clientOn(3).kernel()).as("of a new session").isEqualTo(heir);
+        assertThat(world.clientProcess("western", "west", options -> options.inRegion("west"))
+                        .client()
+                        .kernel())
+                .isIn(0, 1);
         Client other = world.client("east");
         other.await(
                 other.create("late", Tally.class, Blueprint.of(Counter.class).onKernel(3)));
@@ -166,24 +143,6 @@ class RetirementTest {
     }
 
     @Test
-    void aKernelThatIsCutOffDelaysOnlyTheEnd() {
-        Client client = world.clientProcess("teller", "east", options -> options.onKernel(1))
-                .client();
-        Tally tally = client.await(Traffic.create(client, "tally", 0));
-        operator.amend(new Amendment.Retire(List.of(1), ""));
-        world.runUntil(() -> world.map().successorOf(1) == 0);
-        world.isolate("west");
-        world.run(Duration.ofSeconds(20));
-
-        assertThat(world.map().retirees().get(1).stage()).isEqualTo(Retiree.Stage.MERGED);
-        assertThat(client.await(tally.count(1))).isOne();
-        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Keep(List.of(1)))))
-                .isInstanceOf(AdminReply.Refused.class);
-        world.heal();
-        operator.awaitMap(map -> map.isRetired(1));
-    }
-
-    @Test
     void aKernelThatIsDownIsNoHeir() {
         world.node("west-0").destroy();
         world.run(Duration.ofSeconds(10));
@@ -193,38 +152,80 @@ class RetirementTest {
                         AdminReply.Refused.class,
                         refused -> assertThat(refused.reason()).contains("are down: [2]"));
         operator.amend(new Amendment.Retire(List.of(1), "west"));
-        operator.awaitMap(map -> map.retirees().containsKey(1));
-        assertThat(world.map().retirees().get(1).heir()).isEqualTo(3);
+        operator.awaitMap(map -> map.isReplaced(1));
+        assertThat(world.map().destinationOf(1)).isEqualTo(3);
     }
 
     @Test
-    void noMergeBeginsWhileAKernelIsDown() {
-        world.node("west-0").losePower();
+    void aKernelIsRetiredThoughAnotherIsDown() {
+        world.node("west-1").losePower();
         world.run(Duration.ofSeconds(10));
-        operator.amend(new Amendment.Retire(List.of(1), ""));
-        world.run(Duration.ofSeconds(20));
-        assertThat(world.map().retirees().get(1).stage()).isEqualTo(Retiree.Stage.EMPTYING);
-
-        world.heal();
-        operator.awaitMap(map -> map.isRetired(1));
+        retire("", 1);
+        assertThat(clientOn(1).kernel()).isZero();
     }
 
     @Test
-    void aRetiredKernelIsNotReplacedUntilItsRegionGrows() {
+    void aClosedKernelIsOpenedOnRequest() {
+        Client client = clientOn(0);
+        Tally tally = client.await(Traffic.create(client, "tally", 1));
+        retire("", 1);
+        operator.amend(new Amendment.Keep(List.of(1)));
+        operator.awaitHealthy();
+
+        assertThat(client.await(client.frontDesk().move(Move.to("tally", 1, Move.Authority.FORCED)))
+                        .kernel())
+                .isOne();
+        assertThat(client.await(tally.count(1))).isOne();
+        assertThat(clientOn(1).kernel()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aRegionThatGoesAndComesBackMakesNoNewKernel(int replicas) {
+        World large = World.plan().regions("east", "west").replicas(replicas).start();
+        Operator eastern = new Operator(large, "east");
+        Client client = large.clientProcess("teller", "east", options -> options.onKernel(4))
+                .client();
+        Tally tally = client.await(Traffic.create(client, "tally", 4));
+        for (int round = 0; round < 2; round++) {
+            eastern.amend(new Amendment.Retire(List.of(3, 4, 5), "east"));
+            eastern.awaitMap(map -> map.regions().equals(List.of("east")));
+            for (int node = 3 * round; node < 3 * round + 3; node++) {
+                eastern.amend(new Amendment.Drain("west-" + node));
+                eastern.awaitHealthy();
+            }
+            for (int node = 3 * round + 3; node < 3 * round + 6; node++) {
+                large.startNode("west-" + node, "west");
+                eastern.amend(new Amendment.Add("west-" + node, "west", Host.addressOf("west-" + node)));
+            }
+            eastern.awaitMap(map -> map.openKernels().size() == 6);
+
+            assertThat(eastern.awaitHealthy().kernels()).hasSize(6);
+            assertThat(large.leaderOf(4).name()).startsWith("west");
+            assertThat(client.await(tally.count(round + 1))).isEqualTo(round + 1);
+        }
+    }
+
+    @Test
+    void aRetiredKernelStaysClosedUntilItsRegionGrows() {
         retire("", 1);
         world.run(Duration.ofSeconds(10));
-        assertThat(world.kernelIds()).containsExactly(0, 2, 3);
+        assertThat(world.map().openKernels()).extracting(Seat::kernel).containsExactly(0, 2, 3);
 
         operator.amend(new Amendment.Drain("east-1"));
         operator.awaitMap(map -> map.named("east-1") == null);
         world.startNode("east-2", "east");
         operator.amend(new Amendment.Add("east-2", "east", Host.addressOf("east-2")));
-        operator.awaitMap(map -> map.liveKernels().size() == 4);
+        operator.awaitMap(map -> map.openKernels().size() == 4);
+        assertThat(operator.awaitHealthy().kernels()).hasSize(4);
 
-        Client client = world.clientProcess("newcomer", "east", options -> options.onKernel(4))
-                .client();
-        IntStream.range(0, 12).forEach(n -> client.await(Traffic.create(client, "tally" + n, 4)));
-        assertThat(client.await(client.list("", "", 100))).hasSize(12);
+        Client client = clientOn(1);
+        IntStream.range(0, 12).forEach(n -> client.await(Traffic.create(client, "tally" + n, 1)));
+        assertThat(client.await(client.list("", "", 100)))
+                .hasSize(12)
+                .extracting(Directory.Entry::kernel)
+                .containsOnly(1);
+        assertThat(world.leaderOf(1)).isNotEqualTo(world.leaderOf(0));
     }
 
     @Test
@@ -244,7 +245,12 @@ class RetirementTest {
                 .forEach(n -> assertThat(after.await(
                                 after.lookup("tally" + n, Tally.class).count(2)))
                         .isEqualTo(2));
-        assertThat(restored.map().successorOf(1)).isZero();
+        assertThat(restored.map().openKernels()).hasSize(4);
+    }
+
+    private Client clientOn(int kernel) {
+        return world.clientProcess("on-" + kernel, "east", options -> options.onKernel(kernel))
+                .client();
     }
 
     private Probe probe() {

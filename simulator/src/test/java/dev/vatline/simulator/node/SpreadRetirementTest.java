@@ -18,12 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Under {@code spread}, a retiring kernel moves to its heir's nodes, which can be in other regions than its own. */
+/** Under {@code spread}, a retired kernel is led in its heir's region, and its other replicas are followers like any others. */
 class SpreadRetirementTest {
     private World world;
     private Operator operator;
 
-    /** The heirs have followers in the lost region, so nothing can move to their nodes until those have left it. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void oneOfFourRegionsCanBeGivenUpAfterItIsLost(int nodesPerRegion) {
@@ -42,7 +41,7 @@ class SpreadRetirementTest {
         assertThat(drain(lost.getFirst())).as("with a kernel that stays").isInstanceOf(AdminReply.Refused.class);
         operator.amend(new Amendment.Retire(kernels, "east"));
         world.run(Duration.ofSeconds(15));
-        assertThat(kernels).as("that wait").anyMatch(kernel -> !world.map().isRetired(kernel));
+        assertThat(kernels).allMatch(world.map()::isRetired);
 
         lost.forEach(node -> assertThat(drain(node)).isEqualTo(new AdminReply.Done()));
 
@@ -53,15 +52,15 @@ class SpreadRetirementTest {
         assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
-    /** Only the heir had a follower in the north, and the move there can never end. */
+    /** The kernel had no replica in the north, and the move there can never end. */
     @Test
-    void soCanOneThatIsLostWhileAKernelMovesThere() {
+    void aRegionThatIsLostWhileAKernelMovesThereCanBeGivenUp() {
         start(1, "east", "west", "south", "north");
         Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
                 .client();
         Traffic.Tally tally = client.await(Traffic.create(client, "tally", 0));
         assertThat(client.await(tally.count(1))).isOne();
-        operator.amend(new Amendment.Retire(List.of(0), "west"));
+        operator.amend(new Amendment.Retire(List.of(0), "north"));
         world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
         world.node("north-0").destroy();
         world.run(Duration.ofSeconds(15));
@@ -72,7 +71,8 @@ class SpreadRetirementTest {
 
         ClusterMap map = operator.awaitHealthy();
         assertThat(map.hasRemoved("north-0")).isTrue();
-        assertThat(map.liveKernels()).hasSize(2).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+        assertThat(map.openKernels()).hasSize(2);
+        assertThat(map.liveKernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
         assertThat(client.await(tally.count(2))).isEqualTo(2);
     }
 
@@ -108,7 +108,7 @@ class SpreadRetirementTest {
     void soCanOneThatIsLostWhileAnotherIsDrainedIntoIt() {
         start(1, "east", "west", "south", "north");
         operator.amend(new Amendment.Retire(kernelsOf("south"), "east"));
-        operator.awaitMap(map -> map.liveKernels().size() == 3);
+        operator.awaitMap(map -> map.regions().size() == 3);
         operator.awaitHealthy();
         assertThat(drain("south-0")).isEqualTo(new AdminReply.Done());
         world.runUntil(() -> !world.map().kernel(0).leaving().isEmpty());
@@ -152,17 +152,16 @@ class SpreadRetirementTest {
     /** The heir has a follower in the kernel's own region, or none. */
     @ParameterizedTest
     @CsvSource({"1, east", "2, east", "2, west"})
-    void aKernelThatIsKeptIsLedInItsOwnRegionAgain(int nodesPerRegion, String into) {
+    void aKernelThatIsOpenedAgainIsLedInItsNewRegion(int nodesPerRegion, String into) {
         start(nodesPerRegion, "east", "west", "south", "north");
         int kernel = kernelsOf("north").getLast();
         operator.amend(new Amendment.Retire(List.of(kernel), into));
-        world.runUntil(() -> !world.map().kernel(kernel).leaving().isEmpty());
-
+        operator.awaitMap(map -> map.isRetired(kernel));
         operator.amend(new Amendment.Keep(List.of(kernel)));
         world.run(Duration.ofSeconds(30));
 
         ClusterMap map = operator.awaitHealthy();
-        assertThat(world.leaderOf(kernel).name()).startsWith("north");
+        assertThat(world.leaderOf(kernel).name()).startsWith(into);
         assertThat(Placement.SPREAD.fits(map.kernel(kernel), map.nodes())).isTrue();
     }
 

@@ -243,28 +243,6 @@ class WrongFolderTest {
         assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
     }
 
-    /** On five nodes, it shares only one with kernel 7, which is the only heir left. */
-    @Test
-    void soItDoesIfOnlyTwoOfItsReplicasMove() {
-        start(World.plan().nodesPerRegion(5), 1);
-        kernel = 5;
-        Seat home = seat();
-        new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel, 6, 8, 9), ""));
-        world.runUntil(() -> !seat().leaving().isEmpty());
-        assertThat(seat().leaving()).hasSize(2);
-        List<SimulatedNode> targets = seat().replicas().stream()
-                .filter(node -> !home.replicas().contains(node))
-                .map(world.nodes()::get)
-                .toList();
-        List<Image> real = targets.stream().map(SimulatedNode::saveDisk).toList();
-        targets.forEach(SimulatedNode::loseDataFolder);
-        putBack(targets, List.of());
-        assertThat(seat().holders()).containsExactlyInAnyOrderElementsOf(home.replicas());
-
-        putBack(targets, real);
-        new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
-    }
-
     /** Its node cannot be stopped first, since the map would stop with it. */
     @Test
     void aKernelWhoseOnlyReplicaIsEmptyCanBeAbandonedWhileItsNodeRuns() {

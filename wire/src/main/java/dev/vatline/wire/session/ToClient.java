@@ -55,9 +55,6 @@ public sealed interface ToClient {
      */
     record Displaced() implements ToClient {}
 
-    /** This kernel's heir has all its sessions, whether or not the map says so yet. The kernel ignores the rest of this connection. */
-    record Merged(int kernel, int heir) implements ToClient {}
-
     /** Until the next of these, the client starts no call while it has this much unsaved. At first that is nothing. */
     record Allowed(long unsavedBytes) implements ToClient {}
 
@@ -90,7 +87,6 @@ public sealed interface ToClient {
             case Ended(Cause cause, String reason) ->
                 out.tag(3).number(cause.code).text(reason);
             case Displaced _ -> out.tag(4);
-            case Merged(int kernel, int heir) -> out.tag(7).number(kernel).number(heir);
             case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
             case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
         }
@@ -106,7 +102,6 @@ public sealed interface ToClient {
             case 4 -> new Displaced();
             case 5 -> new Allowed(in.amount());
             case 6 -> new Preview(in.number(), readPreviewed(in));
-            case 7 -> new Merged(in.count(), in.count());
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }

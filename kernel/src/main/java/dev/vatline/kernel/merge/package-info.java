@@ -1,2 +1,0 @@
-/** Merges an emptied kernel into another, its heir, so that it can be retired. */
-package dev.vatline.kernel.merge;
