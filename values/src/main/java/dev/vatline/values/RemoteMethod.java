@@ -54,6 +54,11 @@ public final class RemoteMethod {
         return executable.getName();
     }
 
+    /** As its interface or class declares it. */
+    public Executable executable() {
+        return executable;
+    }
+
     /** The name for people. */
     public String label() {
         return label;

@@ -1,5 +1,6 @@
 package dev.vatline.cli.programs;
 
+import java.util.ArrayList;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.DeployOptions;
@@ -33,13 +34,22 @@ abstract class JarCommand extends Connected {
                     "Other programs' vats that its vats may look up, create and end: names, or prefixes that end in *.")
     private @Nullable List<String> reach;
 
+    // Lets a jar pass where a check cannot prove it safe. Off, since a mistaken word gives wrong answers. Use it once you
+    // have checked what the refusal asks. It has no gain to measure. See journal/upgrades-that-prove.md.
+    @Option(
+            names = "--vouch",
+            paramLabel = "CLAIM",
+            split = ",",
+            description = "What you know to be true, though it cannot be checked. A refusal gives the claim to use.")
+    private List<String> vouched = new ArrayList<>();
+
     @Option(names = "--check", description = "Run every check against the cluster, and change nothing.")
     private boolean onlyChecks;
 
     abstract FrontDesk.Intent intent();
 
     DeployOptions options() {
-        return DeployOptions.NONE;
+        return DeployOptions.NONE.vouching(vouched);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -99,7 +100,7 @@ interface HostSteps {
 
     void passedGate(String program);
 
-    Promise<Void> searchVersion(String program, int version, Set<String> lacked);
+    Promise<Void> addVersion(String program, int version, Schema earlier);
 
     Promise<ProgramInfo> releaseNow(
             String program,

@@ -40,9 +40,6 @@ public final class KernelPrograms implements Programs {
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
-    private static final String WOULD_LOSE_DATA =
-            new ValueException(ValueException.Kind.WOULD_LOSE_DATA, "").failureType();
-
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache;
@@ -55,9 +52,6 @@ public final class KernelPrograms implements Programs {
 
     /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
     private final Map<String, String> wanted = new HashMap<>();
-
-    /** For each program that has given cause to ask: whether every version sorts what the installed ones do. */
-    private final Map<String, Boolean> keepsSorted = new HashMap<>();
 
     public KernelPrograms(
             Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime, LongSupplier secrets) {
@@ -83,8 +77,7 @@ public final class KernelPrograms implements Programs {
             return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
         }
         try {
-            Turn turn = runDeployed(delivery);
-            return wasStoppedNeedlessly(turn, delivery) ? runDeployed(delivery) : turn;
+            return runDeployed(delivery);
         } catch (ProgramRefused error) {
             // It passed where it was deployed, so this node differs from that one, or an initializer is erratic.
             return TurnRunner.unreadable(new TurnScope(delivery), Outcomes.notRun(error, "vat " + delivery.vatName()));
@@ -147,7 +140,6 @@ public final class KernelPrograms implements Programs {
     void forget(String program) {
         installed.remove(program);
         wanted.remove(program);
-        keepsSorted.remove(program);
     }
 
     /** Returns the jar's digest. What goes wrong is left for the turn to meet and report. */
@@ -182,27 +174,6 @@ public final class KernelPrograms implements Programs {
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
 
-    /**
-     * The first release's sorted collections look like those of a version that has widened their type. The program's history
-     * can rule that out, which takes too long to do for every installation.
-     */
-    private boolean wasStoppedNeedlessly(Turn turn, Delivery delivery) {
-        return turn.outcome() instanceof Outcome.Failure why
-                && why.type().equals(WOULD_LOSE_DATA)
-                && !keepsSorted.containsKey(delivery.program())
-                && keepsSorted.computeIfAbsent(delivery.program(), _ -> historyKeepsSorted(delivery));
-    }
-
-    private boolean historyKeepsSorted(Delivery delivery) {
-        Installation installation = installation(delivery);
-        return installation.doubtful().isPresent()
-                && findHostRow("histories", delivery.program(), delivery) instanceof Schema history
-                && Stream.concat(Stream.of(installation.current()), installation.staged().stream())
-                        .map(digest -> Schema.of(
-                                jar(digest, delivery), load(digest, delivery).durableTypes()))
-                        .allMatch(history::keepsSorted);
-    }
-
     /** Whether a vat has come from a kernel that has switched, as this one is about to. */
     private static boolean isBehind(Installation installation, Delivery vat) {
         return installation.staged().isPresent()
@@ -214,8 +185,7 @@ public final class KernelPrograms implements Programs {
         return new TurnRunner(
                 new TurnScope(delivery)
                         .doubting(installation.doubtful())
-                        .inVersion(installation.current())
-                        .sorting(keepsSorted.getOrDefault(delivery.program(), false)),
+                        .inVersion(installation.current()),
                 jar.codeOf(delivery.program()));
     }
 

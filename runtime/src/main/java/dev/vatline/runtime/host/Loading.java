@@ -35,10 +35,10 @@ record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits wai
                 : Promise.done();
     }
 
-    /** Saves a step that runs once the jar is loaded and the promises have settled, and after those of the program's earlier jars. */
-    <T> T whenLoaded(String program, byte[] jar, List<Promise<Void>> first, Function<HostSteps, T> step) {
+    /** Saves a step that runs once the jars are loaded and the promises have settled, and after those of the program's earlier jars. */
+    <T> T whenLoaded(String program, List<byte[]> jars, List<Promise<Void>> first, Function<HostSteps, T> step) {
         Promise<Void> gate = start(
-                List.of(jar),
+                jars,
                 Stream.concat(Stream.ofNullable(gates.get(program)), first.stream())
                         .toList());
         gates.put(program, gate);

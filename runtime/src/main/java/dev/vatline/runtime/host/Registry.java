@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import java.util.Map;
+import dev.vatline.runtime.program.Vouches;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -53,6 +55,10 @@ record Registry(
             boolean changing,
             List<Integer> kernels,
             List<String> reach) {
+        boolean has(int version) {
+            return version >= 1 && version <= digests.size();
+        }
+
         String digest(int version) {
             return digests.get(version - 1);
         }
@@ -83,7 +89,7 @@ record Registry(
     Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent, DeployOptions options) {
         String digest = Jar.digest(jar);
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
-            var _ = cache.get(digest, () -> jar).requireDeployable();
+            var _ = cache.get(digest, () -> jar).requireRunnable();
             return Optional.of(past.schemaOf(digest, jar));
         }
         Registration before = settled(name);
@@ -92,11 +98,17 @@ record Registry(
         } else if (intent == FrontDesk.Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
         }
-        Schema saved = past.saved(name, before);
+        Schema saved = past.saved(name);
+        if (!saved.isComplete()) {
+            throw new Refusals.UpgradeRefused("the earlier versions of " + name + " have not been read, so repeat it");
+        }
         Collection<ObjectType> types =
-                cache.get(digest, () -> jar).requireDeployable().durableTypes();
-        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types));
+                cache.get(digest, () -> jar).requireRunnable().durableTypes();
+        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), new Vouches(options.vouched()));
         List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
+        if (problems.isEmpty() && before.current() < before.digests().size()) {
+            problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));
+        }
         if (!problems.isEmpty()) {
             throw new Refusals.UpgradeRefused(
                     problems.stream().map(new Declarations(jar, types)::show).collect(Collectors.joining("\n")));
@@ -104,12 +116,31 @@ record Registry(
         return Optional.of(upgrade.merged());
     }
 
+    /** The jars that {@link #revert} would compare if it ran now. */
+    List<byte[]> jarsOfRollback(String name, Optional<Integer> version) {
+        Registration at = programs.get(name);
+        return at == null
+                ? List.of()
+                : Stream.of(at.current(), version.orElse(at.previous()))
+                        .filter(at::has)
+                        .flatMap(each -> jar(at.digest(each)).stream())
+                        .toList();
+    }
+
     Promise<ProgramInfo> revert(String name, Optional<Integer> version) {
         Registration before = settled(name);
         int target = version.orElse(before.previous());
-        if (target < 1 || target > before.digests().size()) {
+        if (!before.has(target)) {
             throw new Refusals.UpgradeRefused(name + " has no "
                     + version.map(number -> "version " + number).orElse("earlier version"));
+        }
+        String digest = before.digest(target);
+        var _ = cache.get(digest, () -> jar(digest).getFirst()).requireRunnable();
+        Map<String, String> moved = past.saved(name).signatures().movedBetween(
+                past.stored(before.digest(before.current())).signatures(), past.stored(digest).signatures());
+        if (!moved.isEmpty()) {
+            throw new Refusals.UpgradeRefused(String.join("\n", moved.values())
+                    + "\nTo run version " + target + " all the same, upgrade to its jar");
         }
         return change(name, before, before.digests(), target, before.reach());
     }
@@ -199,7 +230,7 @@ record Registry(
             if (schema.parts().isEmpty()) {
                 notes.add("the program " + name + " cannot be loaded, so its next upgrade may not be fully checked");
             }
-            schemas.put(name, before == null ? schema : new Upgrade(past.saved(name, at), schema).merged());
+            schemas.put(name, before == null ? schema : new Upgrade(past.saved(name), schema).merged());
             digests = append(digests, digest);
             boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
             current = isOlder ? current : digests.size();
@@ -222,9 +253,7 @@ record Registry(
     void inheritHistory(String name, Schema history) {
         Schema known = schemas.get(name);
         if (known != null) {
-            NavigableMap<String, Schema.Part> parts = new TreeMap<>(known.parts());
-            parts.putAll(history.parts());
-            schemas.put(name, new Schema(parts, history.isExact(), history.hasHistory()));
+            schemas.put(name, known.inheriting(history));
             histories.put(name, history);
         }
     }
@@ -259,9 +288,9 @@ record Registry(
             return host.install(name, current, staged, at.reach(), List.of(), doubtful(name, at));
         }
         List<Promise<Void>> sent = new ArrayList<>();
-        // A kernel judges the versions that it runs by their history, so that comes first.
+        // A kernel keeps the history for this shard's heir.
         if (at.digests().size() > 1 || histories.containsKey(name)) {
-            sent.add(host.keepHistory(name, past.exact(name, at)));
+            sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));

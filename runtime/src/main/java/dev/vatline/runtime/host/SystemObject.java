@@ -513,7 +513,7 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
-        return loading().inTurn(program, () -> revertNow(program, version), steps -> steps.revertNow(program, version));
+        return loading().whenLoaded(program, registry().jarsOfRollback(program, version), List.of(), steps -> steps.revertNow(program, version));
     }
 
     @Override
@@ -563,8 +563,8 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<Void> searchVersion(String program, int version, Set<String> lacked) {
-        return past().searchVersion(program, version, lacked);
+    public Promise<Void> addVersion(String program, int version, Schema earlier) {
+        return past().addVersion(program, version, earlier);
     }
 
     @Override
@@ -704,7 +704,7 @@ public final class SystemObject extends Reception {
 
     /** Saves a step that runs once a jar can be checked. */
     private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
-        return loading().whenLoaded(program, jar, past().searchForGaps(program), step);
+        return loading().whenLoaded(program, List.of(jar), past().complete(program), step);
     }
 
     private Loading loading() {

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.program;
 
+import java.lang.reflect.Executable;
+import java.lang.reflect.Constructor;
+import java.util.function.BinaryOperator;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
@@ -63,7 +66,15 @@ final class CodeReach {
     private static final String DURABLE = SourceLines.nameOf(Durable.class);
 
     /** The statement that initializes a static field counts as one: it has the field's name in place of a descriptor. */
-    private record Method(String owner, String name, String descriptor) {
+    record Method(String owner, String name, String descriptor) {
+        static Method of(Executable executable) {
+            Class<?> result = executable instanceof java.lang.reflect.Method method ? method.getReturnType() : void.class;
+            return new Method(
+                    SourceLines.nameOf(executable.getDeclaringClass()),
+                    executable instanceof Constructor ? INIT_NAME : executable.getName(),
+                    MethodType.methodType(result, executable.getParameterTypes()).descriptorString());
+        }
+
         boolean isConstant() {
             return name.equals(CLASS_INIT_NAME);
         }
@@ -72,6 +83,7 @@ final class CodeReach {
     private final Map<String, ClassModel> classes;
     private final Map<String, List<String>> ancestries = new HashMap<>();
     private final Map<String, Map<String, List<Instruction>>> initializers = new HashMap<>();
+    private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
         this.classes = classes;
@@ -87,6 +99,11 @@ final class CodeReach {
         List<Instruction> code = instructions(constructor);
         boolean mayChangeAnArray = hasArray(type) && code.stream().anyMatch(CodeReach::mayWriteToAnArray);
         return isPlain(code) && !mayChangeAnArray ? PLAIN : fingerprint(List.of(constructor));
+    }
+
+    /** Differs between versions if a method may do something else with its arguments, such as put them in other fields. */
+    String fingerprintOfMethod(Method method, Class<?> type) {
+        return fingerprint(List.of(method), lineage(SourceLines.nameOf(type)), (owner, member) -> member.startsWith("lambda$") ? "lambda" : owner + "." + member);
     }
 
     /** Differs between versions if a conversion's code does. */
@@ -133,14 +150,23 @@ final class CodeReach {
         return Optional.empty();
     }
 
+    /** Those of a class and its ancestors. */
+    List<Method> constructorsOf(Class<?> type) {
+        return lineage(SourceLines.nameOf(type)).stream()
+                .flatMap(level -> methodsOf(level, INIT_NAME::equals).stream())
+                .toList();
+    }
+
+    /** The methods that may run when these are called on an object of this class. */
+    List<Method> runBy(List<Method> roots, Class<?> type) {
+        return reach(roots, lineage(SourceLines.nameOf(type)), next -> !next.isConstant());
+    }
+
     /** The fields that a durable class's constructors read, and through which they could change what is inside. */
     Set<String> readByConstructors(Class<?> type) {
         List<String> lineage = lineage(SourceLines.nameOf(type));
-        List<Method> constructors = lineage.stream()
-                .flatMap(level -> methodsOf(level, INIT_NAME::equals).stream())
-                .toList();
         Set<String> fields = new HashSet<>();
-        for (Method method : reach(constructors, lineage, next -> !next.isConstant())) {
+        for (Method method : runBy(constructorsOf(type), type)) {
             List<Instruction> code = instructions(method);
             for (int i = 0; i < code.size(); i++) {
                 if (code.get(i) instanceof FieldInstruction access
@@ -190,23 +216,14 @@ final class CodeReach {
         List<String> lineage = lineage(SourceLines.nameOf(type));
         return changedBy(
                 reach(
-                        List.of(methodOf(migration)),
+                        List.of(Method.of(migration.method())),
                         lineage,
                         next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner))),
                 lineage);
     }
 
     boolean doesNothing(Migrator migration) {
-        return instructions(methodOf(migration)).size() <= 1;
-    }
-
-    private static Method methodOf(Migrator migration) {
-        var method = migration.method();
-        return new Method(
-                SourceLines.nameOf(method.getDeclaringClass()),
-                method.getName(),
-                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                        .descriptorString());
+        return instructions(Method.of(migration.method())).size() <= 1;
     }
 
     private Set<String> changedBy(List<Method> methods, List<String> lineage) {
@@ -262,8 +279,13 @@ final class CodeReach {
 
     /** It leaves out lines and the program's own names, so moving or renaming code does not change it. */
     private String fingerprint(List<Method> roots) {
-        String code = reach(roots, List.of(), _ -> true).stream()
-                .flatMap(method -> Stream.concat(instructions(method).stream().map(this::describe), jumps(method)))
+        return fingerprint(roots, List.of(), (owner, member) -> classes.containsKey(owner) ? "own" : owner + "." + member);
+    }
+
+    /** @param naming gives the word for a class's member */
+    private String fingerprint(List<Method> roots, List<String> lineage, BinaryOperator<String> naming) {
+        String code = reach(roots, lineage, _ -> true).stream()
+                .flatMap(method -> Stream.concat(instructions(method).stream().map(each -> describe(each, naming)), jumps(method)))
                 .collect(Collectors.joining(" "));
         return Jar.digest(code.getBytes(StandardCharsets.UTF_8)).substring(0, 16);
     }
@@ -293,15 +315,15 @@ final class CodeReach {
         return cases.stream().map(SwitchCase::caseValue).toList().toString();
     }
 
-    private String describe(Instruction instruction) {
+    private static String describe(Instruction instruction, BinaryOperator<String> naming) {
         return switch (instruction) {
             case ConstantInstruction constant -> "=" + constant.constantValue();
             case InvokeInstruction call ->
-                outside(call.owner().asInternalName(), call.name().stringValue());
+                naming.apply(call.owner().asInternalName(), call.name().stringValue());
             case FieldInstruction access ->
-                outside(access.owner().asInternalName(), access.name().stringValue());
+                naming.apply(access.owner().asInternalName(), access.name().stringValue());
             case InvokeDynamicInstruction dynamic ->
-                dynamic.bootstrapArgs().stream().map(this::describeArgument).collect(Collectors.joining());
+                dynamic.bootstrapArgs().stream().map(argument -> describeArgument(argument, naming)).collect(Collectors.joining());
             case LoadInstruction load -> "load" + load.slot();
             case StoreInstruction store -> "store" + store.slot();
             case IncrementInstruction increment -> "add" + increment.constant() + "to" + increment.slot();
@@ -311,19 +333,15 @@ final class CodeReach {
         };
     }
 
-    private String describeArgument(ConstantDesc argument) {
+    private static String describeArgument(ConstantDesc argument, BinaryOperator<String> naming) {
         return switch (argument) {
             case String text -> text;
-            case DirectMethodHandleDesc method -> outside(ownerOf(method), method.methodName());
+            case DirectMethodHandleDesc method -> naming.apply(ownerOf(method), method.methodName());
             default -> "";
         };
     }
 
-    private String outside(String owner, String member) {
-        return classes.containsKey(owner) ? "own" : owner + "." + member;
-    }
-
-    private static String ownerOf(DirectMethodHandleDesc method) {
+    static String ownerOf(DirectMethodHandleDesc method) {
         String descriptor = method.owner().descriptorString();
         return descriptor.substring(1, descriptor.length() - 1);
     }
@@ -339,6 +357,12 @@ final class CodeReach {
 
     /** @param lineage of the object that is being constructed, if any */
     private Stream<Method> callees(Method caller, List<String> lineage) {
+        return callees.computeIfAbsent(lineage, _ -> new HashMap<>())
+                .computeIfAbsent(caller, _ -> findCallees(caller, lineage))
+                .stream();
+    }
+
+    private List<Method> findCallees(Method caller, List<String> lineage) {
         List<Method> called = new ArrayList<>();
         for (Instruction instruction : instructions(caller)) {
             if (instruction instanceof InvokeInstruction call) {
@@ -361,7 +385,7 @@ final class CodeReach {
                 }
             }
         }
-        return called.stream();
+        return called;
     }
 
     /** Where to look for a call's method, for each class that could receive it. A reference's call is only a message. */
@@ -388,7 +412,7 @@ final class CodeReach {
     }
 
     /** Its {@link #lineage}, and then the program's interfaces that it has. */
-    private List<String> ancestry(String name) {
+    List<String> ancestry(String name) {
         return ancestries.computeIfAbsent(name, _ -> {
             List<String> all = lineage(name);
             for (int i = 0; i < all.size(); i++) {
@@ -401,7 +425,7 @@ final class CodeReach {
         });
     }
 
-    private Optional<Method> resolve(List<String> owners, String name, String descriptor) {
+    Optional<Method> resolve(List<String> owners, String name, String descriptor) {
         return owners.stream()
                 .map(owner -> new Method(owner, name, descriptor))
                 .filter(method -> modelOf(method).isPresent())
@@ -434,14 +458,14 @@ final class CodeReach {
         return Stream.ofNullable(classes.get(owner)).flatMap(model -> model.methods().stream());
     }
 
-    private Optional<MethodModel> modelOf(Method method) {
+    Optional<MethodModel> modelOf(Method method) {
         return modelsOf(method.owner)
                 .filter(model -> model.methodName().equalsString(method.name)
                         && model.methodType().equalsString(method.descriptor))
                 .findFirst();
     }
 
-    private List<Instruction> instructions(Method method) {
+    List<Instruction> instructions(Method method) {
         if (method.name.equals(INITIALIZER)) {
             return initializers
                     .computeIfAbsent(

@@ -49,7 +49,6 @@ final class Constancy {
             """);
 
     private static final List<String> EMPTYING_METHODS = List.of("clear", "invalidateAll", "reset");
-    private static final List<String> CLEARING_METHODS = List.of("clear");
 
     /** Names something that could change however it is used. */
     static final class Changeable extends Exception {
@@ -64,13 +63,11 @@ final class Constancy {
 
     private final ProgramLoader loader;
     private final Origins origins;
-    private final List<String> emptyingMethods;
     private final Consumer<Object> ownObjects;
     private final IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
 
     /** @param ownObjects is given each object of the program's own classes that is met, to judge */
-    Constancy(ProgramLoader loader, Origins origins, boolean allowsCaches, Consumer<Object> ownObjects) {
-        emptyingMethods = allowsCaches ? CLEARING_METHODS : EMPTYING_METHODS;
+    Constancy(ProgramLoader loader, Origins origins, Consumer<Object> ownObjects) {
         this.loader = loader;
         this.origins = origins;
         this.ownObjects = ownObjects;
@@ -109,7 +106,7 @@ final class Constancy {
             ownObjects.accept(value);
             return 0;
         } else if (!value.getClass().isArray() && loader.isOfLibrary(value.getClass())) {
-            if (emptyingMethods.stream().anyMatch(method -> canCall(value, method))) {
+            if (EMPTYING_METHODS.stream().anyMatch(method -> canCall(value, method))) {
                 throw new Changeable(value);
             }
             return 0;

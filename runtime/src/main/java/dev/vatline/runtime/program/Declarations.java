@@ -25,16 +25,11 @@ public final class Declarations {
     /** The problem, after its class and line if the jar has a class that it concerns. */
     public String show(Upgrade.Problem problem) {
         String path = problem.near();
-        for (Part part = schema.parts().get(path);
-                part != null;
-                part = schema.parts().get(path)) {
-            Supplier<String> place = byPath.get(path);
-            if (place != null) {
-                return place.get() + ": " + problem.text();
-            }
+        while (!byPath.containsKey(path) && schema.parts().get(path) instanceof Part part) {
             path = part.parent();
         }
-        return problem.text();
+        Supplier<String> place = byPath.get(path);
+        return place == null ? problem.text() : place.get() + ": " + problem.text();
     }
 
     private void addClass(ObjectType type) {
@@ -53,6 +48,8 @@ public final class Declarations {
                 .values()
                 .forEach(remote -> addMethods(name, Schema.Role.METHOD, owner, RemoteType.of(remote, type.type())));
         addMethods(name, Schema.Role.STEP, owner, type.steps());
+        // Signatures do not tell steps from methods.
+        addMethods(name, Schema.Role.METHOD, owner, type.steps());
     }
 
     private void addMethods(String name, Schema.Role role, String owner, @Nullable RemoteType methods) {

@@ -34,7 +34,7 @@ public final class LoadedProgram extends MeteredCode {
     private final ProgramLoader loader;
     private final List<String> classNames;
 
-    /** Reasons not to deploy it, which do not stop a version that is already deployed. */
+    /** Why it must not run. An earlier release may have run it, so its types can still be asked for. */
     private final List<String> objections;
 
     private volatile @Nullable ProgramCopies copies;
@@ -50,9 +50,7 @@ public final class LoadedProgram extends MeteredCode {
         loader = new ProgramLoader(rewriter);
         List<Class<?>> classes = new ArrayList<>();
         Origins origins = Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, places))));
-        ProgramRefused.throwIfAny(new Statics(loader, places, origins, true).problems(classes));
-        objections =
-                jar.libraries().isEmpty() ? List.of() : new Statics(loader, places, origins, false).problems(classes);
+        objections = new Statics(loader, places, origins).problems(classes);
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
         copies = jar.libraries().isEmpty() ? null : new ProgramCopies(this);
@@ -60,17 +58,17 @@ public final class LoadedProgram extends MeteredCode {
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
     public static LoadedProgram load(byte[] jar) {
-        return loadDeployed(jar).requireDeployable();
+        return inspect(jar).requireRunnable();
     }
 
-    /** Throws {@link ProgramRefused} if it must not become a program's new version. */
-    public LoadedProgram requireDeployable() {
+    /** Throws {@link ProgramRefused} if its static fields can change. */
+    public LoadedProgram requireRunnable() {
         ProgramRefused.throwIfAny(objections);
         return this;
     }
 
-    /** As {@link #load}, but it takes a static cache of a library's, which an earlier release deployed. */
-    static LoadedProgram loadDeployed(byte[] jar) {
+    /** As {@link #load}, but what it returns may not be {@linkplain #requireRunnable runnable}. */
+    static LoadedProgram inspect(byte[] jar) {
         try {
             return loadOnce(jar);
         } catch (OutOfMemoryError _) {
@@ -111,6 +109,7 @@ public final class LoadedProgram extends MeteredCode {
 
     /** The code for one turn of a program that was deployed from this jar. With no library, its classes hold only constants. */
     public Code codeOf(String program) {
+        ProgramRefused.throwIfAny(objections);
         if (copies == null && hasBrokenCallSite) {
             // Threads that race each make one, and all but the last are used for one turn.
             copies = new ProgramCopies(this);

@@ -53,7 +53,7 @@ public final class ProgramCache {
         return loading.contains(digest);
     }
 
-    /** Throws {@link ProgramRefused} if the jar does not pass its checks. */
+    /** Throws {@link ProgramRefused} if the jar cannot be loaded. One that can may still refuse to run. */
     public LoadedProgram get(String digest, Supplier<byte[]> jar) {
         LoadedProgram program = find(digest);
         if (program == null) {
@@ -62,7 +62,7 @@ public final class ProgramCache {
                 throw refusal;
             }
             // Threads that race each load a copy, and none waits for another.
-            program = LoadedProgram.loadDeployed(jar.get());
+            program = LoadedProgram.inspect(jar.get());
             loaded.values().removeIf(reference -> reference.refersTo(null));
             loaded.put(digest, new SoftReference<>(program));
         }

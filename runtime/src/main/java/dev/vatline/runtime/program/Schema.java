@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.api.Migration;
 import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -19,10 +20,12 @@ import java.util.stream.Stream;
  *
  * @param parts by paths such as {@code Ledger.holds[].cents}, which are made of saved names. What is in
  *     a later form than the first is under the form's number, as in {@code Ledger#2.amount}.
- * @param isExact false if the first release wrote it, which left out some nested parts
- * @param hasHistory false if one of the first two releases wrote it, which noted neither keys' code nor which parts came late
+ * @param isComplete false if an earlier release wrote it, which noted less
  */
-public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean hasHistory) {
+public record Schema(NavigableMap<String, Part> parts, Signatures signatures, boolean isComplete) {
+    /** As the first three releases saved it. */
+    record Incomplete(NavigableMap<String, Part> parts, boolean isExact, boolean hasHistory) {}
+
     /** What a part is to its parent. */
     public enum Role {
         CLASS,
@@ -46,7 +49,11 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         /** What a collection, a promise or a table holds. */
         CONTENT,
         /** What a field is in an object that was saved without it. Its type is a fingerprint. */
-        FIRST_VALUE
+        FIRST_VALUE,
+        /** What a method returns or a resolver is given, or anything inside that. */
+        RESULT,
+        /** A step or a call that a constructor starts. Its type says which. */
+        WORK
     }
 
     /** A fact about a part. */
@@ -68,7 +75,9 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         /** A field whose first value depends on whether an assignment is its initializer, which its class does not show. */
         UNCLEAR,
         /** A field in an earlier form that only a constructor sets, and that the migration from that form leaves unset. */
-        UNSET
+        UNSET,
+        /** Work that some migration does not start. */
+        UNSTARTED
     }
 
     /**
@@ -82,10 +91,6 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
             return marks.contains(mark) || (mark == Mark.REMOVED && role == Role.FORMER_FIELD);
         }
 
-        private boolean isSorted() {
-            return type.startsWith("sorted ");
-        }
-
         boolean canBeLate() {
             return role == Role.FIELD || role == Role.COMPONENT;
         }
@@ -97,76 +102,47 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean 
         }
     }
 
+    @Migration(from = 1)
+    static Schema ofIncomplete(Incomplete old) {
+        return new Schema(old.parts, Signatures.NONE, false);
+    }
+
+    public static Schema empty() {
+        return new Schema(new TreeMap<>(), Signatures.NONE, true);
+    }
+
     /** Of a jar and its durable classes. */
     public static Schema of(byte[] jar, Collection<ObjectType> types) {
-        SchemaBuilder builder = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()));
+        CodeReach code = new CodeReach(new Jar(jar).programClasses());
+        SchemaBuilder builder = new SchemaBuilder(code, new StartedWork(code, types));
         types.forEach(builder::addClass);
-        return new Schema(builder.parts(), true, true);
+        return new Schema(builder.parts(), SignatureReader.read(code, types), true);
     }
 
-    /** This, with the parts of its newest version as they are described now. */
-    public Schema madeExact(Schema newest) {
-        NavigableMap<String, Part> all = new TreeMap<>(parts);
-        all.putAll(newest.parts);
-        return new Schema(all, true, hasHistory);
-    }
-
-    /**
-     * This, with what {@link #hasHistory} stands for. A part is taken to be late unless it is known to have come with its parent.
-     *
-     * @param earliest of the first few versions, in order, with none left out between them
-     */
-    public Schema withHistory(List<Schema> earliest, Schema newest) {
-        NavigableMap<String, Part> all = new TreeMap<>(parts);
-        newest.parts.forEach((path, part) -> {
-            if (!part.is(Mark.MIGRATED)) {
-                all.put(path, part);
-            }
+    /** This, and then a version that cannot be loaded. That may have added any of the parts that were ever noted. */
+    public Schema afterUnknownVersion(Schema noted) {
+        NavigableMap<String, Part> all = new TreeMap<>(noted.parts);
+        all.replaceAll((_, part) -> part.canBeLate() ? part.marked(Mark.LATE) : part);
+        parts.forEach((path, known) -> {
+            Part part = noted.parts.getOrDefault(path, known);
+            all.put(path, known.is(Mark.LATE) ? part.marked(Mark.LATE) : part);
         });
-        all.replaceAll((path, part) ->
-                part.canBeLate() && !cameWithItsParent(path, part, earliest) ? part.marked(Mark.LATE) : part);
-        return new Schema(all, isExact, true);
+        return new Schema(all, signatures, true);
     }
 
-    /**
-     * What is in a later form may have been late in an earlier one, so it must have come with the first. What was removed and
-     * added again is late too.
-     */
-    private static boolean cameWithItsParent(String path, Part part, List<Schema> earliest) {
-        return earliest.stream().anyMatch(version -> version.parts.containsKey(firstParent(path, part)))
-                && earliest.stream().noneMatch(version -> version.hasOnlyTheParent(path, part));
+    /** This, which was rebuilt from jars, with what was noted of versions whose jars are lost. */
+    public Schema inPlaceOf(Schema noted) {
+        NavigableMap<String, Part> all = new TreeMap<>(noted.parts);
+        parts.forEach((path, rebuilt) ->
+                all.merge(path, rebuilt, (old, _) -> old.is(Mark.LATE) ? rebuilt.marked(Mark.LATE) : rebuilt));
+        return new Schema(all, signatures, true);
     }
 
-    private static String firstParent(String path, Part part) {
-        return path.contains("#") ? path.substring(0, path.indexOf('#')) : part.parent();
-    }
-
-    private boolean hasOnlyTheParent(String path, Part part) {
-        return parts.containsKey(firstParent(path, part)) && !parts.containsKey(path);
-    }
-
-    /** The paths of the fields and components that a version could have saved their parent without. */
-    public List<String> lackedBy(Schema version) {
-        return parts.entrySet().stream()
-                .filter(each -> each.getValue().canBeLate() && version.hasOnlyTheParent(each.getKey(), each.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** This, with the fields and components at these paths marked as late. */
-    public Schema withLate(Set<String> paths) {
+    /** This, with all that the versions of a lost shard could have saved. */
+    public Schema inheriting(Schema history) {
         NavigableMap<String, Part> all = new TreeMap<>(parts);
-        all.replaceAll((path, part) -> part.canBeLate() && paths.contains(path) ? part.marked(Mark.LATE) : part);
-        return new Schema(all, isExact, hasHistory);
-    }
-
-    /** Whether no version has had an unsorted collection in a place where that one has a sorted one. */
-    public boolean keepsSorted(Schema version) {
-        return version.parts.entrySet().stream()
-                .filter(each -> each.getValue().isSorted())
-                .allMatch(each -> parts.containsKey(each.getKey())
-                        ? Objects.requireNonNull(parts.get(each.getKey())).isSorted()
-                        : each.getValue().is(Mark.MIGRATED));
+        all.putAll(history.parts);
+        return new Schema(all, signatures.followedBy(history.signatures, Vouches.NONE), history.isComplete);
     }
 
     /** Whether a saved record may have a component that the newest version does not declare. */

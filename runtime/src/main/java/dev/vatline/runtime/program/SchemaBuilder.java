@@ -38,6 +38,7 @@ final class SchemaBuilder {
     private static final int MAX_PARTS = 30_000;
 
     private final CodeReach code;
+    private final StartedWork work;
     private final NavigableMap<String, Part> parts = new TreeMap<>();
 
     /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
@@ -48,8 +49,12 @@ final class SchemaBuilder {
     /** How many earlier forms enclose the current part. */
     private int migrated;
 
-    SchemaBuilder(CodeReach code) {
+    /** How many results enclose the current part. */
+    private int results;
+
+    SchemaBuilder(CodeReach code, StartedWork work) {
         this.code = code;
+        this.work = work;
     }
 
     NavigableMap<String, Part> parts() {
@@ -91,6 +96,18 @@ final class SchemaBuilder {
         });
         if (type.steps() != null) {
             addMethods(Role.STEP, name, type.steps());
+        }
+        addWork(type);
+    }
+
+    private void addWork(ObjectType type) {
+        List<Set<String>> ofMigrations = type.migrations().stream()
+                .map(migration -> work.ofMigration(migration, type.type()))
+                .toList();
+        for (String started : work.ofConstructors(type.type())) {
+            String path = type.savedName() + " starts " + started;
+            add(path, Role.WORK, type.savedName(), started);
+            mark(path, Mark.UNSTARTED, !ofMigrations.stream().allMatch(each -> each.contains(started)));
         }
     }
 
@@ -158,7 +175,19 @@ final class SchemaBuilder {
                         path,
                         method.parameters().get(i));
             }
+            Shape result = method.resultShape();
+            if (result != null) {
+                addResult(path + " result", path, result instanceof Shape.PromiseOf(Shape value) ? value : result);
+            }
         });
+    }
+
+    private void addResult(String path, String parent, Shape value) {
+        if (value != Scalar.VOID) {
+            results++;
+            addShape(path, Role.RESULT, parent, value);
+            results--;
+        }
     }
 
     private void addAll(String parent, Role role, Map<String, Shape> shapes) {
@@ -168,13 +197,11 @@ final class SchemaBuilder {
     private void addShape(String path, Role role, String parent, Shape declared) {
         Shape present = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
         Shape shape = present instanceof ConvertedShape converted ? converted.saved() : present;
-        // A record is described by its first form, which is what an earlier version had in its place.
-        Shape first = role != Role.KEY && shape instanceof RecordShape record ? record.firstForm() : shape;
         Optional<String> sameAs = IntStream.range(0, enclosing.size())
                 .filter(level -> Shapes.repeats(enclosing.get(level), shape, enclosing))
                 .mapToObj(enclosingPaths::get)
                 .findFirst();
-        add(path, role, parent, typeOf(first) + (declared instanceof Shape.OptionalOf ? "?" : ""), sameAs);
+        add(path, role, parent, role == Role.KEY ? typeOf(shape) : savedType(declared), sameAs);
         mark(path, Mark.NEEDS_VALUE, role == Role.COMPONENT && declared.ofAbsent() == null);
         if (role == Role.KEY) {
             addKeyCode(path, present, shape);
@@ -201,7 +228,8 @@ final class SchemaBuilder {
 
     private void addInside(String path, Role role, Shape shape) {
         switch (shape) {
-            case Scalar _, Shape.Primitive _, Shape.RemoteOf _, Shape.ResolverOf _, Shape.OptionalOf _ -> {}
+            case Scalar _, Shape.Primitive _, Shape.RemoteOf _, Shape.OptionalOf _ -> {}
+            case Shape.ResolverOf(Shape value) -> addResult(path + ".resolve()", path, value);
             case ConvertedShape converted -> addInside(path, role, converted.saved());
             case Shape.PromiseOf(Shape value) -> addShape(path + ".get()", Role.CONTENT, path, value);
             case ItemsShape items -> addShape(path + "[]", Role.CONTENT, path, items.item());
@@ -287,6 +315,16 @@ final class SchemaBuilder {
         return components;
     }
 
+    /** A record is described by its first form, which is what an earlier version had in its place. */
+    static String savedType(Shape declared) {
+        return switch (declared) {
+            case Shape.OptionalOf(Shape content) -> savedType(content) + "?";
+            case ConvertedShape converted -> savedType(converted.saved());
+            case RecordShape record -> typeOf(record.firstForm());
+            default -> typeOf(declared);
+        };
+    }
+
     private static String typeOf(Shape shape) {
         return switch (shape) {
             case Scalar _, Shape.Primitive _, Shape.OptionalOf _ -> shape.describe();
@@ -315,7 +353,7 @@ final class SchemaBuilder {
     }
 
     private void add(String path, Role role, String parent, String type, Optional<String> sameAs) {
-        parts.put(path, new Part(role, parent, type, sameAs, migrated > 0 ? Set.of(Mark.MIGRATED) : Set.of()));
+        parts.put(path, new Part(results > 0 ? Role.RESULT : role, parent, type, sameAs, migrated > 0 ? Set.of(Mark.MIGRATED) : Set.of()));
         if (parts.size() > MAX_PARTS) {
             throw new ProgramRefused("the program's saved types have more than " + MAX_PARTS + " parts in all");
         }

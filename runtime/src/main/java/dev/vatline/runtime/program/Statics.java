@@ -22,17 +22,14 @@ final class Statics {
 
     private final ProgramLoader loader;
     private final SourceLines places;
-    private final boolean allowsCaches;
     private final Constancy constancy;
     private final Deque<Object> ownObjects = new ArrayDeque<>();
     private final Set<Followed> followed = new HashSet<>();
 
-    /** @param allowsCaches whether a library's object passes although the program changes it */
-    Statics(ProgramLoader loader, SourceLines places, Origins origins, boolean allowsCaches) {
-        this.allowsCaches = allowsCaches;
+    Statics(ProgramLoader loader, SourceLines places, Origins origins) {
         this.loader = loader;
         this.places = places;
-        constancy = new Constancy(loader, origins, allowsCaches, ownObjects::add);
+        constancy = new Constancy(loader, origins, ownObjects::add);
     }
 
     List<String> problems(Collection<Class<?>> classes) {
@@ -94,8 +91,7 @@ final class Statics {
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         Object value = read(field, owner);
         int levels = constancy.openLevels(value);
-        if (!allowsCaches
-                && value != null
+        if (value != null
                 && loader.isOfLibrary(value.getClass())
                 && followed.add(new Followed(field, 0))) {
             for (Site site : accesses(field)) {

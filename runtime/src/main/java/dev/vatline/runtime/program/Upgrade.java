@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.program.Vouches.Claim;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param saved the schemas of all earlier versions, merged
  */
-public record Upgrade(Schema saved, Schema next) {
+public record Upgrade(Schema saved, Schema next, Vouches vouches) {
     /** A reason to refuse. It is {@code near} the path of its part, or of the parent of a part that was removed. */
     public record Problem(String near, String text) {}
 
@@ -38,8 +39,8 @@ public record Upgrade(Schema saved, Schema next) {
     /** The type of a part which says that a record's migration takes another record that has the same form. */
     static final String LOOKALIKE = "lookalike";
 
-    /** Messages come and go, so a method that was removed may later return with other parameters. */
-    private static final Set<Role> IN_MESSAGES = Set.of(Role.METHOD, Role.STEP, Role.ARGUMENT);
+    /** Messages come and go, so a method that was removed may later return with other types. */
+    private static final Set<Role> IN_MESSAGES = Set.of(Role.METHOD, Role.STEP, Role.ARGUMENT, Role.RESULT);
 
     private static final Set<Role> STATE = Set.of(Role.FIELD, Role.TABLE, Role.COMPONENT);
 
@@ -53,6 +54,10 @@ public record Upgrade(Schema saved, Schema next) {
     private static final String SAME_FORM =
             " may have been saved by the record that its migration takes, and would not be converted:"
                     + " add a @Migration from that form too; if the record in this place is the same as before, allow removals";
+
+    public Upgrade(Schema saved, Schema next) {
+        this(saved, next, Vouches.NONE);
+    }
 
     /** The reasons to refuse it. */
     public List<Problem> problems(boolean allowRemovals) {
@@ -89,7 +94,22 @@ public record Upgrade(Schema saved, Schema next) {
                 add(path, Absences.nullInEarlierForm(path, after, saved), problems);
             }
         });
+        problems.addAll(unvouched(saved.signatures().problems(next.signatures())));
         return problems;
+    }
+
+    /** The further reasons to refuse it if a rollback has left an earlier version running. */
+    public List<Problem> problemsAfter(Schema running) {
+        return unvouched(saved.signatures().movedBetween(running.signatures(), next.signatures()));
+    }
+
+    private List<Problem> unvouched(Map<String, String> byMethod) {
+        return byMethod.entrySet().stream()
+                .filter(each -> !vouches.has(Claim.PARAMETERS, each.getKey()))
+                .map(each -> new Problem(each.getKey() + "()", each.getValue()
+                        + ": keep their order, or add a method with another name; if each still means what the one in its place did, use "
+                        + Claim.PARAMETERS.option(each.getKey())))
+                .toList();
     }
 
     /** What could be in saved state once the new version has run. */
@@ -112,7 +132,7 @@ public record Upgrade(Schema saved, Schema next) {
                 parts.put(path, isLate ? after.marked(Mark.LATE) : after);
             }
         });
-        return new Schema(parts, true, true);
+        return new Schema(parts, saved.signatures().followedBy(next.signatures(), vouches), saved.isComplete());
     }
 
     /** Whether the new version has this part, as the same kind of thing. If not, one problem stands for all inside it. */
@@ -145,6 +165,10 @@ public record Upgrade(Schema saved, Schema next) {
     private static String change(String path, Part before, Part after) {
         if (!before.sameAs().equals(after.sameAs()) && before.type().equals(after.type())) {
             return path + " had " + typeAt(before) + " and now has " + typeAt(after) + CONVERT;
+        }
+        if (before.role() == Role.RESULT) {
+            return path + " was " + before.type() + " and is now " + after.type()
+                    + ", so whoever waits for it could not read it: add a method or a field for the new type";
         }
         boolean canConvert = before.role() != Role.KEY && before.role() != Role.CLASS;
         return path + " was " + before.type() + " and is now " + after.type() + ", so what was saved could not be read"
@@ -186,13 +210,14 @@ public record Upgrade(Schema saved, Schema next) {
             case METHOD -> "the method " + path + " is removed, and calls to it may be in flight" + RENAME;
             case STEP -> "the step " + path + " is removed, and a saved continuation may need it" + RENAME;
             case ARGUMENT -> path + " is removed, and saved messages may have it";
+            case RESULT -> path + " is removed, and whoever waits for the result may need it";
             case TABLE -> "the table " + path + " is removed, and its rows would be out of reach" + RENAME;
             case CASE -> "the case " + path + " is removed, and saved state may have it" + RENAME;
             case FORM -> "the migration to " + path + " is removed, and saved state may be in that form";
             // An object keeps a removed field, so that is harmless unless something else is meant to take its place.
             case FIELD -> addedState(before).map(other -> replaced(path, other)).orElse(null);
             case COMPONENT -> path + " is removed, and its saved values would be out of reach" + RENAME + CONVERT;
-            case FORMER_FIELD, KEY, KEY_CODE, CONTENT, FIRST_VALUE -> null;
+            case FORMER_FIELD, KEY, KEY_CODE, CONTENT, FIRST_VALUE, WORK -> null;
         };
         return problem == null || allowRemovals || before.is(Mark.REMOVED)
                 ? null
@@ -261,9 +286,19 @@ public record Upgrade(Schema saved, Schema next) {
                 after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent())
                         ? path + constructed + ": add a @Migration"
                         : null;
+            case WORK -> unstarted(after);
             case CONTENT -> after.type().equals(LOOKALIKE) && !allowRemovals ? after.parent() + SAME_FORM : null;
             default -> null;
         };
+    }
+
+    private @Nullable String unstarted(Part work) {
+        String type = work.parent();
+        return (gainsForm(type) && !work.is(Mark.UNSTARTED)) || vouches.has(Claim.CONSTRUCTOR, type)
+                ? null
+                : "the constructor of " + type + " now starts " + work.type()
+                        + ", and does not run for old objects: add a @Migration, and start it in the one from each form;"
+                        + " if they do not need it, use " + Claim.CONSTRUCTOR.option(type);
     }
 
     private boolean gainsForm(String type) {
@@ -277,13 +312,18 @@ public record Upgrade(Schema saved, Schema next) {
             // An object that was exported under its class's only interface does not record which.
             return before.type().equals(after.type());
         }
-        boolean losesNull = (PRIMITIVES.contains(after.type()) && !PRIMITIVES.contains(before.type()))
-                || (before.type().endsWith("?") && !after.type().endsWith("?"));
-        if (losesNull || !before.sameAs().equals(after.sameAs())) {
+        return before.sameAs().equals(after.sameAs()) && canRead(before.type(), after.type());
+    }
+
+    /** Whether a value of one type can be read as another, leaving aside what is inside it. */
+    static boolean canRead(String before, String after) {
+        boolean losesNull = (PRIMITIVES.contains(after) && !PRIMITIVES.contains(before))
+                || (before.endsWith("?") && !after.endsWith("?"));
+        if (losesNull) {
             return false;
         }
-        String from = plain(before.type());
-        String to = plain(after.type());
+        String from = plain(before);
+        String to = plain(after);
         return from.equals(to)
                 || WIDENINGS.stream()
                         .anyMatch(order -> order.contains(from) && order.indexOf(from) < order.indexOf(to));

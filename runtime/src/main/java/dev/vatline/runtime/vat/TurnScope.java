@@ -59,7 +59,6 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
-    private boolean isSortedInEveryVersion;
     private OptionalInt version = OptionalInt.empty();
     private @Nullable NameIndex givenPromises;
     private @Nullable NameIndex ownResults;
@@ -124,12 +123,6 @@ public final class TurnScope implements Scope {
                     .forEach(givenPromises::add);
         }
         return Arrays.stream(call.references()).anyMatch(givenPromises::contains);
-    }
-
-    /** Says whether what this version sorts is known to be sorted in every other, so that a saved order means nothing. */
-    public TurnScope sorting(boolean isSortedInEveryVersion) {
-        this.isSortedInEveryVersion = isSortedInEveryVersion;
-        return this;
     }
 
     /** A library's static field can keep a reference or a table past its turn. It must not work in another. */
@@ -253,7 +246,7 @@ public final class TurnScope implements Scope {
 
     @Override
     public boolean mayBeRolledBack() {
-        return doubtful.isPresent() && !doubtful.get().isEmpty() && !isSortedInEveryVersion;
+        return doubtful.isPresent() && !doubtful.get().isEmpty();
     }
 
     @Override

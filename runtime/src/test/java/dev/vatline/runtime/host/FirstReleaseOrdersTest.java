@@ -37,37 +37,37 @@ class FirstReleaseOrdersTest {
     }
 
     @Test
-    void itIsSortedAfterARemoval() {
-        removeAComponentAndReadSorted();
+    void itIsSortedWhileNoOtherVersionCouldHaveSavedAnOrder() {
+        install();
+        assertThat(bench.ask(sleeper, "show")).isEqualTo("[MON, SUN]");
     }
 
-    private void removeAComponentAndReadSorted() {
+    @Test
+    void afterARemovalItWaitsForATypeThatKeepsItsOrder() {
         finish(release(SORTED + "record R(long a) {} R r;", FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         install();
-        assertThat(bench.ask(sleeper, "show")).isEqualTo("[MON, SUN]");
-    }
+        assertIsParked(sleeper);
 
-    @Test
-    void andAfterARollbackFromAVersionThatSortsItToo() {
-        finish(release(SORTED + "record R(long a, long b) {} R r; List<Day> more;", FrontDesk.Intent.UPGRADE));
-        finish(bench.call(HOST, "revert", "app", 1));
+        finish(release("Set<Day> days; record R(long a) {} R r;", FrontDesk.Intent.UPGRADE));
         install();
-        assertThat(bench.ask(sleeper, "show")).isEqualTo("[MON, SUN]");
+        assertThat(bench.ask(sleeper, "show")).isEqualTo("[SUN, MON]");
     }
 
     @Test
-    void butAnOrderIsKeptOnceSomeVersionHasHadAnUnsortedType() {
-        removeAComponentAndReadSorted();
+    void aRollbackKeepsTheOrderThatAnUnsortedTypeSaved() {
         finish(release(
-                "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a) {} R r;", FrontDesk.Intent.UPGRADE));
+                "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a, long b) {} R r;", FrontDesk.Intent.UPGRADE));
         install();
         long later = bench.create("app.A");
 
-        finish(bench.call(HOST, "revert", "app", 2));
+        finish(RegistryTest.onceLoaded(bench, bench.call(HOST, "revert", "app", 1)));
         install();
+        assertIsParked(later);
+    }
 
+    private void assertIsParked(long object) {
         for (int attempt = 0; attempt < 2; attempt++) {
-            Turn turn = bench.call(later, "show");
+            Turn turn = bench.call(object, "show");
             assertThat(turn.isParked()).isTrue();
             assertThat(turn.outcome().toString()).contains("would lose the order");
         }
@@ -92,10 +92,6 @@ class FirstReleaseOrdersTest {
     }
 
     private Turn release(String members, FrontDesk.Intent intent) {
-        List<Act.Await> steps = Bench.acts(bench.call(HOST, "release", "app", jar(members), intent), Act.Await.class);
-        bench.settle(steps.getLast().promises()[0], Outcome.Data.NOTHING);
-        Turn releasing = bench.resume(steps.get(steps.size() - 2));
-        bench.resume(steps.getLast());
-        return releasing;
+        return RegistryTest.onceLoaded(bench, bench.call(HOST, "release", "app", jar(members), intent));
     }
 }

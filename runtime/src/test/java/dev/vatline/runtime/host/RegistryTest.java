@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.Signatures;
+import dev.vatline.values.directory.DeployOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.Test;
 
 class RegistryTest {
     private static final long HOST = Names.host(0);
+    private static final String PAYER = "interface I extends Remote { Promise<Long> pay(%1$s); }"
+            + " class App extends Durable<Void> implements I { public Promise<Long> pay(%1$s) { return null; } }";
 
     private final Bench bench = Bench.onClassPath();
 
@@ -54,7 +58,7 @@ class RegistryTest {
         release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
         finish(release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE));
         bench.call(HOST, "subscribe", "app", 1);
-        Act.Await staged = Bench.acts(bench.call(HOST, "revert", "app", null), Act.Await.class)
+        Act.Await staged = Bench.acts(revert(null), Act.Await.class)
                 .getFirst();
         bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
         Act.Await switched = Bench.acts(bench.resume(staged), Act.Await.class).getFirst();
@@ -143,10 +147,55 @@ class RegistryTest {
         }
         byte[] jar = Jars.compile(source.formatted("long n = 1;", 0));
         Schema unmarked = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
-        bench.ask(HOST, "inheritHistory", "app", new Schema(unmarked.parts(), true, false));
+        bench.ask(HOST, "inheritHistory", "app", new Schema(unmarked.parts(), Signatures.NONE, false));
         return release(source.formatted("long n = 1;", 0).replace(before, after), FrontDesk.Intent.UPGRADE)
                 .outcome()
                 .toString();
+    }
+
+    @Test
+    void namesAndResultsThatAReleaseDidNotNoteAreReadFromItsJars() {
+        storeAsAReleaseDid(PAYER.formatted("long cents, long fee"), PAYER.formatted("long amount, long fee"));
+
+        assertThat(upgrade(PAYER.formatted("long amount, long cents"))).contains("took (cents, fee)");
+        assertThat(upgrade(PAYER.formatted("long amount, long fee").replace("<Long>", "<String>")))
+                .contains("result was Long and is now String");
+        assertThat(upgrade(PAYER.formatted("long cents, long fee"))).doesNotContain("Failure");
+    }
+
+    @Test
+    void aSwapThatAReleaseAcceptedIsCrossedOnlyOnTheDeployersWord() {
+        String first = PAYER.formatted("long cents, long fee");
+        storeAsAReleaseDid(first, PAYER.formatted("long fee, long cents"));
+
+        assertThat(revert(1).outcome().toString()).contains("took (fee, cents) and would take (cents, fee)");
+        assertThat(upgrade(first)).contains("--vouch parameters:app.App.pay");
+
+        DeployOptions word = DeployOptions.NONE.vouching(List.of("parameters:app.App.pay"));
+        Turn vouched = bench.call(HOST, "release", "app", Jars.compile(first), FrontDesk.Intent.UPGRADE, null, word);
+        assertThat(onceLoaded(bench, vouched).outcome().toString()).doesNotContain("Failure");
+    }
+
+    @Test
+    void aRollbackToAVersionThatCannotRunIsRefused() {
+        storeAsAReleaseDid(
+                "class App extends Durable<Void> { static final List<Long> SEEN = new ArrayList<>(); void f() { SEEN.add(1L); } }",
+                "class App extends Durable<Void> {}");
+        assertThat(revert(1).outcome().toString()).contains("ProgramRefused", "SEEN");
+    }
+
+    /** An heir takes any versions unchecked. */
+    private void storeAsAReleaseDid(String... versions) {
+        for (String source : versions) {
+            byte[] jar = Jars.compile(source);
+            Installation installed = new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty());
+            bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
+        }
+        bench.ask(HOST, "inheritHistory", "app", new Schema(Schema.empty().parts(), Signatures.NONE, false));
+    }
+
+    private String upgrade(String source) {
+        return release(source, FrontDesk.Intent.UPGRADE).outcome().toString();
     }
 
     @Test
@@ -166,9 +215,9 @@ class RegistryTest {
         finish(upgrading);
         assertThat(doubtful()).isNull();
 
-        finish(bench.call(HOST, "revert", "app", 1));
+        finish(revert(1));
         assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
-        finish(bench.call(HOST, "revert", "app", 2));
+        finish(revert(2));
         assertThat(doubtful()).isNull();
 
         finish(release(first, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
@@ -212,7 +261,14 @@ class RegistryTest {
     }
 
     private static Turn release(Bench bench, String source, FrontDesk.Intent intent) {
-        Turn loading = bench.call(HOST, "release", "app", Jars.compile(source), intent);
+        return onceLoaded(bench, bench.call(HOST, "release", "app", Jars.compile(source), intent));
+    }
+
+    private Turn revert(Integer version) {
+        return onceLoaded(bench, bench.call(HOST, "revert", "app", version));
+    }
+
+    static Turn onceLoaded(Bench bench, Turn loading) {
         List<Act.Await> steps = Bench.acts(loading, Act.Await.class);
         // The jar's own wait comes after those for the search of earlier versions, if there is one.
         Deque<Act.Await> search = new ArrayDeque<>(steps.subList(0, steps.size() - 3));

@@ -155,7 +155,6 @@ class ResultsAcrossVersionsTest {
     }
 
     @Test
-    @ExpectedToFail("a schema lists the types of parameters, and not those of results")
     void anUpgradeThatChangesTheTypeOfAResultIsRefused() {
         String source = """
                 record Receipt(long balance) {}

@@ -271,9 +271,8 @@ class SleepingObjectsTest {
 
     @Test
     void aSchemaThatAReleaseSavedLearnsWhichPartsCameLate() {
-        Schema first = schema("long early;");
         Schema newest = schema("long early; long late;");
-        Schema saved = new Schema(newest.parts(), true, false).withHistory(List.of(first, newest), newest);
+        Schema saved = merged(schema("long early;"), newest).inPlaceOf(newest);
         assertThat(new Upgrade(saved, schema("BigDecimal early; BigDecimal late;")).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.late");
@@ -282,7 +281,7 @@ class SleepingObjectsTest {
     @Test
     void whatAReleaseRemovedAndAddedAgainIsLate() {
         Schema with = schema("long n = 100;");
-        Schema saved = new Schema(with.parts(), true, false).withHistory(List.of(with, schema(""), with), with);
+        Schema saved = merged(merged(with, schema("")), with).inPlaceOf(with);
         assertThat(new Upgrade(saved, schema("long n = 5000;")).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.n");
@@ -294,15 +293,18 @@ class SleepingObjectsTest {
         Schema first = schema("");
         Schema second = schema(fee.formatted("long", ""));
         Schema third = schema(fee.formatted("long", ", long tax"));
-        Schema saved = new Schema(third.parts(), true, false);
         Schema wider = schema(fee.formatted("BigDecimal", ", BigDecimal tax"));
 
-        assertThat(new Upgrade(saved.withHistory(List.of(first, second), third), wider).problems(false))
+        assertThat(new Upgrade(merged(merged(first, second), third).inPlaceOf(third), wider).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.fee.tax");
-        assertThat(new Upgrade(saved.withHistory(List.of(first), third), wider).problems(false))
+        assertThat(new Upgrade(merged(first.afterUnknownVersion(third), third).inPlaceOf(third), wider).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.fee.cents", "app.A.fee.tax");
+    }
+
+    private static Schema merged(Schema earlier, Schema next) {
+        return new Upgrade(earlier, next).merged();
     }
 
     static LongStream seeds() {

@@ -119,6 +119,35 @@ class UpgradeTest {
                 .anyMatch(text -> text.contains(problem), problem);
     }
 
+    /** Each row has a type in two versions, and the problem if there is one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Long           | String         | was Long and is now String
+            Long           | Integer        | was Long and is now Integer
+            Optional<Long> | Long           | was Long? and is now Long
+            List<Plain>    | List<Text>     | [].cents was long and is now String
+            Full           | Plain          | .memo is removed
+            Long           | Void           | is removed
+            Integer        | Long           |
+            Void           | Long           |
+            Plain          | Full           |
+            """)
+    void resultsAndResolversCanOnlyWidenOrGainParts(String before, String after, String problem) {
+        String types = "record Plain(long cents) {} record Text(String cents) {} record Full(long cents, String memo) {}";
+        for (String source : List.of(
+                "class A extends Durable<Void> { Resolver<%s> waiting; }",
+                "interface I extends Remote { Promise<%1$s> get(); }"
+                        + " class A extends Durable<Void> implements I { public Promise<%1$s> get() { return null; } }",
+                "interface S { Promise<%1$s> get(); }"
+                        + " class A extends Durable<S> implements S { public Promise<%1$s> get() { return null; } }")) {
+            Upgrade upgrade = new Upgrade(schema(types + source.formatted(before)), schema(types + source.formatted(after)));
+            assertThat(upgrade.problems(false))
+                    .hasSize(problem == null ? 0 : 1)
+                    .allMatch(found -> found.text().contains(problem));
+            assertThat(upgrade.merged().hasRemovedComponents()).as("no row holds a result").isFalse();
+        }
+    }
+
     @Test
     void aRemovedTableCannotComeBackWithAnotherKey() {
         Schema merged = new Upgrade(ofClass("Table<Long, Long> t = table();"), ofClass("")).merged();

@@ -53,9 +53,9 @@ final class Versions {
         return upgrade(Jars.compile(source), false);
     }
 
-    List<String> upgrade(byte[] jar, boolean allowRemovals) {
+    List<String> upgrade(byte[] jar, boolean allowRemovals, String... vouched) {
         LoadedProgram next = LoadedProgram.load(jar);
-        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, next.durableTypes()));
+        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, next.durableTypes()), new Vouches(List.of(vouched)));
         List<String> problems = upgrade.problems(allowRemovals).stream()
                 .map(Upgrade.Problem::text)
                 .toList();

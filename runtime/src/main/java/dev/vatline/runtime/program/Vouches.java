@@ -1,0 +1,35 @@
+package dev.vatline.runtime.program;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What a deployer says is true of a jar, where no check can prove it.
+ *
+ * @param words such as {@code parameters:app.Ledger.settle}. Each refusal gives the one that would answer it.
+ */
+public record Vouches(List<String> words) {
+    public static final Vouches NONE = new Vouches(List.of());
+
+    /** What can be said. */
+    enum Claim {
+        /** Each parameter of a method means what the one in its place did. */
+        PARAMETERS,
+        /** A class's existing objects do not need what its constructor newly starts. */
+        CONSTRUCTOR;
+
+        /** The option that says it. */
+        String option(String subject) {
+            return "--vouch " + word(subject);
+        }
+
+        /** A shell would take a nested class's name for a variable. */
+        private String word(String subject) {
+            return name().toLowerCase(Locale.ROOT) + ":" + subject.replace('$', '.');
+        }
+    }
+
+    boolean has(Claim claim, String subject) {
+        return words.contains(claim.word(subject));
+    }
+}
