@@ -81,6 +81,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
+| [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |

@@ -15,5 +15,4 @@ Neither happens if both readings agree: the value is the type's default, or the 
 
 **Cost.** A sleeper of such a program, which the second release answered for, is parked until an upgrade whose migration begins by assigning the field.
 
-**Tests.** `FirstValuesTest.whatOnlyAConstructorsBodySets*`, `whatCouldBeEither*` and the five after it. Older cases put an initializer on its constructor's line, and one had a block in place of a constructor.
-The former now have a line for each, and the latter is among those that are refused.
+**Tests.** `FirstValuesTest.anyOtherFirstValue*`. Line numbers are [no longer read](upgrades-that-prove.md#first-values).

@@ -409,3 +409,6 @@ Each was read by a model that did not write it.
 | `TokenCommandTest` | It goes through the command's own catch | The same assertions |
 | `FeedOfPromisesTest` | A control and a test that was expected to fail became one test, which also checks every text | Stricter |
 | `WrongFolderTest.aMoveThatCannotGoBack*`, `RegistryTest`'s helper | Their set-ups moved or gained a step | The same assertions |
+| `FirstValuesTest`, `VersionsTest.aNewFieldsInitializer*`, one row of `UpgradeTest` | Cases that line numbers decided are one list, all refused and parked. Initializers that must run now use only constants and `final` fields | Stricter: [the rule changed](upgrades-that-prove.md#first-values) |
+| `FirstReleaseOrdersTest`, `LibrariesTest.aStaticCacheThatAnEarlier*` | They assert that the vat waits, and goes on after an upgrade | Their exemptions were removed |
+| `SleepingObjectsTest`: three cases of a release's schema | They rebuild it in the new way | The same assertions |

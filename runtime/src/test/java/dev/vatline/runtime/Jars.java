@@ -54,7 +54,9 @@ public final class Jars {
                         errors,
                         output,
                         null,
-                        Stream.concat(Stream.of("-proc:none"), options.length == 0 ? Stream.of("-parameters") : Stream.of(options))
+                        Stream.concat(
+                                        Stream.of("-proc:none"),
+                                        options.length == 0 ? Stream.of("-parameters") : Stream.of(options))
                                 .toList(),
                         null,
                         List.of(file))

@@ -1,6 +1,5 @@
 package dev.vatline.cli.programs;
 
-import java.util.ArrayList;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.DeployOptions;
@@ -9,6 +8,7 @@ import dev.vatline.values.directory.ProgramInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +34,8 @@ abstract class JarCommand extends Connected {
                     "Other programs' vats that its vats may look up, create and end: names, or prefixes that end in *.")
     private @Nullable List<String> reach;
 
-    // Lets a jar pass where a check cannot prove it safe. Off, since a mistaken word gives wrong answers. Use it once you
+    // Lets a jar pass where a check cannot prove it safe. Off, since a mistaken word gives wrong answers. Use it once
+    // you
     // have checked what the refusal asks. It has no gain to measure. See journal/upgrades-that-prove.md.
     @Option(
             names = "--vouch",

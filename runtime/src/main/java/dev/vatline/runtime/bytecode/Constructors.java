@@ -7,10 +7,10 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
@@ -20,9 +20,7 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
-import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,17 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a class's constructors give its fields their first values. A compiler copies each field's initializer to the
- * start of every constructor, so an initializer is a statement there that sets one field and uses no parameter.
+ * start of every constructor, where it looks like any other assignment, so only what it does is judged.
  */
 final class Constructors {
     /** One field's initializer: the code that leaves its value on top of the stack. */
     record Initializer(FieldInstruction assignment, List<CodeElement> value) {
-        private boolean readsItsField() {
-            return value.stream()
-                    .anyMatch(element -> element instanceof FieldInstruction access
-                            && access.name().equals(assignment.name()));
-        }
-
         private List<String> instructions() {
             return value.stream()
                     .filter(Instruction.class::isInstance)
@@ -61,108 +53,105 @@ final class Constructors {
             Pattern.compile("\\[.*|Ldev/vatline/api/Table;|Ljava/util/\\w*(Collection|List|Set|Map|Queue|Deque);");
 
     private final ClassModel model;
-    private final List<Map<String, Initializer>> ofEachConstructor = new ArrayList<>();
-    private final Map<String, Initializer> initializers = new TreeMap<>();
+    private final List<Assignments> ofEachConstructor = new ArrayList<>();
+    private final Map<String, Initializer> constants = new TreeMap<>();
     private final Set<String> constructed = new TreeSet<>();
-    private final Set<String> setInABody = new HashSet<>();
-    private final Set<String> setOutsideABody = new HashSet<>();
-    private final Set<String> mayBeStatements = new HashSet<>();
-    private final Set<String> outOfOrder = new HashSet<>();
-    private final Set<String> followed = new HashSet<>();
+    private final Set<String> variable = new TreeSet<>();
+
+    /**
+     * What one constructor assigns.
+     *
+     * @param alone the fields whose first assignment needs no parameter or variable
+     * @param early the fields that it assigns before it has used any parameter
+     */
+    private record Assignments(Map<String, Initializer> alone, Set<String> early) {}
 
     Constructors(ClassModel model) {
         this.model = model;
         for (MethodModel method : model.methods()) {
             if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
-                method.code().ifPresent(code -> read(code, new ConstructorBody(method, code, model)));
+                method.code().ifPresent(code -> read(method, code));
             }
         }
-        ofEachConstructor.forEach(initializers::putAll);
-        Map.copyOf(initializers).forEach((field, initializer) -> {
-            if (!isInEveryConstructor(field, initializer)
-                    || (constructed.contains(field) && (initializer.readsItsField() || setInABody.contains(field)))) {
+        ofEachConstructor.forEach(each -> variable.addAll(each.early));
+        ofEachConstructor.forEach(each -> variable.retainAll(each.early));
+        Map<String, Initializer> alone = new HashMap<>();
+        ofEachConstructor.forEach(each -> alone.putAll(each.alone));
+        alone.forEach((field, initializer) -> {
+            if (!isInEveryConstructor(field, initializer)) {
                 constructed.add(field);
-                initializers.remove(field);
+                noteEffects(initializer.value());
+            } else if (new Dependence(model, initializer, alone.keySet()).dependsOnWhen()) {
+                variable.add(field);
+                noteEffects(initializer.value());
+            } else {
+                constants.put(field, initializer);
+                variable.remove(field);
             }
         });
     }
 
     private boolean isInEveryConstructor(String field, Initializer initializer) {
         return ofEachConstructor.stream()
-                .map(found -> found.get(field))
+                .map(each -> each.alone.get(field))
                 .allMatch(other -> other != null && other.instructions().equals(initializer.instructions()));
     }
 
-    /** By the field's name. A constructor may go on to change one of these, which is then {@link #constructed} too. */
-    Map<String, Initializer> initializers() {
-        return initializers;
+    /**
+     * The first assignments that give the same whenever they run, by the field's name. A constructor may go on to change
+     * one of these fields, which is then {@link #constructed} too.
+     */
+    Map<String, Initializer> constants() {
+        return constants;
     }
 
-    /** The fields that are set or filled in any other way, so that only a constructor could say what they start as. */
+    /** The fields whose first assignment is not among those, and may have been written as an initializer. */
+    Set<String> variable() {
+        return variable;
+    }
+
+    /** The fields that a constructor sets or fills in any other way. */
     Set<String> constructed() {
         return constructed;
     }
 
-    /** The fields that a constructor changes, and whose initializer may really be its own first statement. */
-    List<String> unclear() {
-        return initializers.keySet().stream()
-                .filter(field -> constructed.contains(field) && !setOutsideABody.contains(field))
-                .toList();
-    }
-
-    /** Those of the {@link #initializers} that may have been written as statements, in a constructor or a block. */
-    Map<String, Initializer> statements() {
-        Map<String, Initializer> found = new TreeMap<>(initializers);
-        found.keySet()
-                .removeIf(field -> !outOfOrder.contains(field)
-                        && (setOutsideABody.contains(field) || !mayBeStatements.contains(field)));
-        return found;
-    }
-
-    /** Whether what stands for the field's initializer is known to be a constructor's own statement. */
-    boolean isSetInABody(String field) {
-        return setInABody.contains(field);
-    }
-
-    private void read(CodeModel code, ConstructorBody body) {
-        Map<String, Initializer> found = new HashMap<>();
-        List<String> declared = model.fields().stream()
-                .map(field -> field.fieldName().stringValue())
-                .toList();
-        int furthest = 0;
+    private void read(MethodModel constructor, CodeModel code) {
+        int parameterSlots = constructor.methodTypeSymbol().parameterList().stream()
+                .mapToInt(type -> TypeKind.from(type).slotSize())
+                .sum();
+        Assignments found = new Assignments(new HashMap<>(), new HashSet<>());
+        Set<String> assigned = new HashSet<>();
         boolean callsSuper = false;
+        boolean hasUsedAParameter = false;
         for (List<CodeElement> statement : statements(code)) {
-            ConstructorBody.Place place = body.placeOf(statement, callsSuper);
-            callsSuper |= statement.stream()
-                    .filter(Instruction.class::isInstance)
-                    .reduce((_, last) -> last)
-                    .filter(this::isSuperCall)
-                    .isPresent();
             Initializer initializer = callsSuper ? asInitializer(statement) : null;
             if (initializer == null
-                    || found.putIfAbsent(initializer.assignment().name().stringValue(), initializer) != null) {
-                statement.forEach(this::noteEffects);
-                continue;
+                    || assigned.contains(initializer.assignment().name().stringValue())) {
+                noteEffects(statement);
+            } else {
+                found.alone.put(initializer.assignment().name().stringValue(), initializer);
             }
-            String field = initializer.assignment().name().stringValue();
-            switch (place) {
-                case INSIDE -> {
-                    setInABody.add(field);
-                    mayBeStatements.add(field);
+            for (CodeElement element : callsSuper ? statement : List.<CodeElement>of()) {
+                if (element instanceof LoadInstruction load) {
+                    hasUsedAParameter |= load.slot() >= 1 && load.slot() <= parameterSlots;
+                } else if (element instanceof FieldInstruction access && setsOwnField(access)) {
+                    assigned.add(access.name().stringValue());
+                    if (!hasUsedAParameter) {
+                        found.early.add(access.name().stringValue());
+                    }
                 }
-                case UNCLEAR -> mayBeStatements.add(field);
-                case OUTSIDE -> setOutsideABody.add(field);
-                case AS_IF_OUTSIDE -> {}
             }
-            // Initializers run in the order of their fields.
-            if (declared.indexOf(field) < furthest) {
-                outOfOrder.add(field);
-            }
-            furthest = Math.max(furthest, declared.indexOf(field));
+            callsSuper |= !statement.isEmpty() && isSuperCall(statement.getLast());
         }
         if (callsSuper) {
             ofEachConstructor.add(found);
         }
+    }
+
+    private boolean setsOwnField(FieldInstruction access) {
+        return access.opcode() == Opcode.PUTFIELD
+                && access.owner().equals(model.thisClass())
+                && model.fields().stream().anyMatch(field -> field.fieldName().equals(access.name()));
     }
 
     private boolean isSuperCall(CodeElement element) {
@@ -210,9 +199,7 @@ final class Constructors {
         if (instructions.size() < 3
                 || !(instructions.getFirst() instanceof LoadInstruction)
                 || !(statement.getLast() instanceof FieldInstruction assignment)
-                || assignment.opcode() != Opcode.PUTFIELD
-                || !assignment.owner().equals(model.thisClass())
-                || model.fields().stream().noneMatch(field -> field.fieldName().equals(assignment.name()))
+                || !setsOwnField(assignment)
                 || !instructions.subList(0, instructions.size() - 1).stream().allMatch(Constructors::standsAlone)) {
             return null;
         }
@@ -235,31 +222,13 @@ final class Constructors {
                         && CONTAINER.matcher(access.type().stringValue()).matches());
     }
 
-    private void noteEffects(CodeElement element) {
-        switch (element) {
-            case FieldInstruction access
-            when access.owner().equals(model.thisClass()) && mayChange(access) ->
+    private void noteEffects(List<CodeElement> code) {
+        for (CodeElement element : OwnCode.reachedFrom(code, model)) {
+            if (element instanceof FieldInstruction access
+                    && access.owner().equals(model.thisClass())
+                    && mayChange(access)) {
                 constructed.add(access.name().stringValue());
-            case InvokeInstruction call
-            when call.owner().equals(model.thisClass()) -> follow(call.name().stringValue());
-            case InvokeDynamicInstruction lambda -> {
-                for (ConstantDesc argument : lambda.bootstrapArgs()) {
-                    if (argument instanceof DirectMethodHandleDesc body
-                            && body.owner().equals(model.thisClass().asSymbol())) {
-                        follow(body.methodName());
-                    }
-                }
             }
-            default -> {}
-        }
-    }
-
-    private void follow(String methodName) {
-        if (!methodName.equals(ConstantDescs.INIT_NAME) && followed.add(methodName)) {
-            model.methods().stream()
-                    .filter(method -> method.methodName().equalsString(methodName))
-                    .flatMap(method -> method.code().stream())
-                    .forEach(code -> code.forEach(this::noteEffects));
         }
     }
 }

@@ -16,19 +16,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What a constructor's assignment needs of its object. If that is nothing, it gives an old object what it gives a new one. */
+/** What an assignment needs of its object. If that is nothing, it gives an old object what it gives a new one. */
 final class Dependence {
     private static final Pattern SIMPLE = Pattern.compile("[ZBCSIJFD]|Ljava/(lang/String|(math|time)/\\w+);");
 
-    private static final Set<String> CLOCKS = Set.of("now", "currentTimeMillis");
+    private static final Set<String> CLOCKS = Set.of("now", "currentTimeMillis", "nanoTime");
+    private static final Set<String> CLOCK_CLASSES = Set.of("java/time/Clock", "java/time/InstantSource");
 
     private final ClassModel model;
     private final List<CodeElement> value;
 
     /** The fields that are what the constructor made them, by the time that this one is given its value. */
     private final Set<String> fixed = new HashSet<>();
-
-    private final Set<String> followed = new HashSet<>();
 
     /** @param initialized the fields that an old object is given one by one, as they are declared */
     Dependence(ClassModel model, Constructors.Initializer statement, Set<String> initialized) {
@@ -52,11 +51,22 @@ final class Dependence {
 
     /** Whether it could give another value later: it asks the time, or uses the object for anything but a fixed field. */
     boolean dependsOnWhen() {
-        return usesTheObject()
-                || value.stream()
-                        .anyMatch(element -> element instanceof InvokeInstruction call
-                                && call.opcode() == Opcode.INVOKESTATIC
+        return usesTheObject() || OwnCode.reachedFrom(value, model).stream().anyMatch(Dependence::asksTheTime);
+    }
+
+    static boolean asksTheTime(CodeElement element) {
+        return switch (element) {
+            case InvokeInstruction call ->
+                CLOCK_CLASSES.contains(call.owner().asInternalName())
+                        || (call.opcode() == Opcode.INVOKESTATIC
                                 && CLOCKS.contains(call.name().stringValue()));
+            case InvokeDynamicInstruction reference ->
+                reference.bootstrapArgs().stream()
+                        .anyMatch(argument -> argument instanceof DirectMethodHandleDesc method
+                                && method.kind() == DirectMethodHandleDesc.Kind.STATIC
+                                && CLOCKS.contains(method.methodName()));
+            default -> false;
+        };
     }
 
     private boolean usesTheObject() {
@@ -69,37 +79,6 @@ final class Dependence {
             }
         }
         return false;
-    }
-
-    /** Whether it, or a method of its class that it calls, reads or sets any other field. */
-    boolean usesState() {
-        followed.clear();
-        return usesTheObject() && value.stream().anyMatch(this::usesState);
-    }
-
-    private boolean usesState(CodeElement element) {
-        return switch (element) {
-            case FieldInstruction access ->
-                (access.opcode() == Opcode.GETFIELD || access.opcode() == Opcode.PUTFIELD)
-                        && access.owner().equals(model.thisClass())
-                        && !isFixed(access);
-            case InvokeInstruction call ->
-                call.owner().equals(model.thisClass()) && follow(call.name().stringValue());
-            case InvokeDynamicInstruction lambda ->
-                lambda.bootstrapArgs().stream()
-                        .anyMatch(argument -> argument instanceof DirectMethodHandleDesc body
-                                && body.owner().equals(model.thisClass().asSymbol())
-                                && follow(body.methodName()));
-            default -> false;
-        };
-    }
-
-    private boolean follow(String methodName) {
-        return followed.add(methodName)
-                && model.methods().stream()
-                        .filter(method -> method.methodName().equalsString(methodName))
-                        .flatMap(method -> method.code().stream())
-                        .anyMatch(code -> code.elementStream().anyMatch(this::usesState));
     }
 
     private boolean isFixed(FieldInstruction access) {

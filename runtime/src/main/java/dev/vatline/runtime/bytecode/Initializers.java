@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,10 @@ import org.jspecify.annotations.Nullable;
  * nestmate.
  */
 public final class Initializers {
-    /** Follows the name of a field that {@link #isUnclear}. */
-    public static final String UNCLEAR_ADVICE =
-            "its first assignment may be the constructor's own, which does not run for old objects: write it as an"
-                    + " initializer, on a line above a constructor, or begin a @Migration by assigning it";
+    /** Follows the name of a field whose first value cannot be given to an old object. */
+    public static final String ADVICE =
+            "it is not assigned once, from constants and final fields: begin a @Migration by assigning it, and if it is"
+                    + " final, remove that. If some objects already have it, let the migration take it as an Optional";
 
     /** The method that returns a field's first value is named for it, after this. */
     private static final String INITIAL = "$initial$";
@@ -46,17 +45,8 @@ public final class Initializers {
     /** An empty method with this prefix marks a field whose first value only a constructor knows. */
     private static final String CONSTRUCTED = "$constructed$";
 
-    /** An empty method with this prefix marks a field whose initializer may be a constructor's statement. */
-    private static final String UNCLEAR = "$unclear$";
-
-    /** One with this prefix marks a field that may be set by a statement which uses the object or the time. */
-    private static final String STATEMENT = "$statement$";
-
-    /** One with this prefix says that the statement uses the object's other fields, so that it is never run. */
-    private static final String STATEFUL = "$stateful$";
-
-    /** One with this prefix says that such a statement is surely a constructor's, and no initializer. */
-    private static final String IN_A_BODY = "$body$";
+    /** One with this prefix marks a field whose first value uses the object, the time or a variable. */
+    private static final String VARIABLE = "$variable$";
 
     /** One with this prefix, a form and a field says that the migration from that form starts by assigning it. */
     private static final String OVERWRITTEN = "$overwritten$";
@@ -72,8 +62,7 @@ public final class Initializers {
         protected Map<String, Method> computeValue(Class<?> type) {
             Map<String, Method> methods = new HashMap<>();
             for (Method method : holder(type).getDeclaredMethods()) {
-                if (Stream.of(INITIAL, CONSTRUCTED, UNCLEAR, STATEMENT, STATEFUL, IN_A_BODY, OVERWRITTEN)
-                        .anyMatch(method.getName()::startsWith)) {
+                if (Stream.of(INITIAL, CONSTRUCTED, VARIABLE, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
                     method.setAccessible(true);
                     methods.put(method.getName(), method);
                 }
@@ -100,37 +89,23 @@ public final class Initializers {
                 || (type != field.getDeclaringClass() && isConstructed(field, type.getSuperclass()));
     }
 
+    /** Whether the field's first assignment gives the same whenever it runs, wherever it was written. */
     public static boolean hasInitializer(Field field) {
         return isMarked(field, INITIAL);
     }
 
-    /** Whether an object that was saved in this form could end with another value, if what looks like the field's initializer is none. */
-    public static boolean isUnclear(Field field, int form) {
-        return isMarked(field, UNCLEAR) && !isOverwritten(field, form);
+    /** Whether the field may have an initializer that could give another value later. That never runs by itself. */
+    public static boolean isVariable(Field field) {
+        return isMarked(field, VARIABLE);
     }
 
-    /** Whether the migration from this form begins by assigning a field that is unclear, or set by a statement. */
-    public static boolean isOverwritten(Field field, int form) {
-        return isMarked(field, OVERWRITTEN + form + "$");
+    /** Whether the migration from this form begins by assigning the field. */
+    public static boolean isOverwritten(Field field, int form, Class<?> declaresMigration) {
+        return METHODS.get(declaresMigration).containsKey(OVERWRITTEN + form + "$" + field.getName());
     }
 
     private static boolean isMarked(Field field, String prefix) {
         return METHODS.get(field.getDeclaringClass()).containsKey(prefix + field.getName());
-    }
-
-    /** Whether what stands for the field's initializer may be a constructor's statement that uses the object or the time. */
-    public static boolean isStatement(Field field) {
-        return isMarked(field, STATEMENT);
-    }
-
-    /** Whether that statement uses other fields too, which in an old object are not what the constructor had. */
-    public static boolean isStateful(Field field) {
-        return isMarked(field, STATEFUL);
-    }
-
-    /** Whether it does, and is known to be no initializer. */
-    public static boolean isInABody(Field field) {
-        return isMarked(field, IN_A_BODY);
     }
 
     /** The instructions that give each of a class's fields its first value, by the field's name. */
@@ -138,7 +113,7 @@ public final class Initializers {
         Map<String, List<Instruction>> all = new HashMap<>();
         // The first loads the object whose field is set.
         new Constructors(model)
-                .initializers()
+                .constants()
                 .forEach((field, initializer) -> all.put(
                         field,
                         initializer.value().stream()
@@ -152,6 +127,10 @@ public final class Initializers {
     /** Whether an instruction sets a field, or gets a container from it that could then be filled. */
     public static boolean mayChange(FieldInstruction access) {
         return Constructors.mayChange(access);
+    }
+
+    public static boolean asksTheTime(Instruction instruction) {
+        return Dependence.asksTheTime(instruction);
     }
 
     /** Runs a field's initializer, and throws what it throws. Returns {@code otherwise} if it has none. */
@@ -172,7 +151,7 @@ public final class Initializers {
     private static void addMethods(ClassModel model, ClassBuilder out) {
         addMark(ADDED, out);
         Constructors constructors = new Constructors(model);
-        constructors.initializers().forEach((field, initializer) -> {
+        constructors.constants().forEach((field, initializer) -> {
             ClassDesc type = initializer.assignment().typeSymbol();
             out.withMethodBody(
                     INITIAL + field, MethodTypeDesc.of(type, model.thisClass().asSymbol()), FLAGS, code -> {
@@ -181,25 +160,9 @@ public final class Initializers {
                     });
         });
         constructors.constructed().forEach(field -> addMark(CONSTRUCTED + field, out));
-        Set<String> doubted = new TreeSet<>(constructors.unclear());
-        doubted.forEach(field -> addMark(UNCLEAR + field, out));
-        constructors.statements().forEach((field, statement) -> {
-            Dependence needs =
-                    new Dependence(model, statement, constructors.initializers().keySet());
-            if (needs.dependsOnWhen()) {
-                addMark(STATEMENT + field, out);
-                doubted.add(field);
-            }
-            if (needs.usesState()) {
-                addMark(STATEFUL + field, out);
-                if (constructors.isSetInABody(field)) {
-                    addMark(IN_A_BODY + field, out);
-                }
-            }
-        });
-        for (String field : doubted) {
-            Migrations.overwriting(field, model).forEach(form -> addMark(OVERWRITTEN + form + "$" + field, out));
-        }
+        constructors.variable().forEach(field -> addMark(VARIABLE + field, out));
+        Migrations.overwritten(model)
+                .forEach((form, fields) -> fields.forEach(field -> addMark(OVERWRITTEN + form + "$" + field, out)));
     }
 
     private static void addMark(String name, ClassBuilder out) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.bytecode;
 
+import dev.vatline.api.Durable;
 import dev.vatline.api.Migration;
 import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.Attributes;
@@ -10,21 +11,34 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the migrations of a class to which a field's first value makes no difference. */
 final class Migrations {
+    private static final List<String> OF_DURABLE = Arrays.stream(Durable.class.getDeclaredMethods())
+            .map(Method::getName)
+            .toList();
+
     private Migrations() {}
 
-    /** The forms whose migrations are sure to assign the field before anything can read it. */
-    static List<Integer> overwriting(String field, ClassModel model) {
-        return model.methods().stream()
-                .filter(method ->
-                        method.code().filter(code -> overwrites(code, field)).isPresent())
-                .flatMap(Migrations::formOf)
-                .toList();
+    /** By form: the fields that its migration is sure to assign before anything can read them. */
+    static Map<Integer, Set<String>> overwritten(ClassModel model) {
+        Map<Integer, Set<String>> all = new TreeMap<>();
+        for (MethodModel method : model.methods()) {
+            formOf(method).forEach(form -> method.code().ifPresent(code -> all.put(form, overwrittenBy(code, model))));
+        }
+        return all;
     }
 
     private static Stream<Integer> formOf(MethodModel method) {
@@ -36,36 +50,52 @@ final class Migrations {
                         .intValue());
     }
 
-    private static boolean overwrites(CodeModel code, String field) {
+    private static Set<String> overwrittenBy(CodeModel code, ClassModel model) {
+        Set<String> overwritten = new TreeSet<>();
+        Set<String> read = new HashSet<>();
         for (List<CodeElement> statement : Constructors.statements(code)) {
             List<CodeElement> instructions =
                     statement.stream().filter(Instruction.class::isInstance).toList();
-            boolean isAssignment = !instructions.isEmpty()
-                    && isThis(instructions.getFirst())
-                    && statement.getLast() instanceof FieldInstruction access
-                    && access.opcode() == Opcode.PUTFIELD;
-            if (mayRead(instructions.subList(isAssignment ? 1 : 0, instructions.size()), field)) {
-                return false;
-            } else if (isAssignment
-                    && ((FieldInstruction) statement.getLast()).name().equalsString(field)) {
-                return true;
+            String assigned = !instructions.isEmpty()
+                            && isThis(instructions.getFirst())
+                            && statement.getLast() instanceof FieldInstruction access
+                            && access.opcode() == Opcode.PUTFIELD
+                    ? access.name().stringValue()
+                    : null;
+            List<CodeElement> value = instructions.subList(assigned == null ? 0 : 1, instructions.size());
+            List<CodeElement> reached = OwnCode.reachedFrom(value, model);
+            if (passesThis(value) && reached.stream().anyMatch(element -> callsUnseenCode(element, model))) {
+                break;
+            }
+            for (CodeElement element : reached) {
+                if (element instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD) {
+                    read.add(access.name().stringValue());
+                }
+            }
+            if (assigned != null && !read.contains(assigned)) {
+                overwritten.add(assigned);
             }
         }
-        return false;
+        return overwritten;
     }
 
-    /** Whoever is handed the object may read it too. */
-    private static boolean mayRead(List<CodeElement> instructions, String field) {
-        boolean holdsThis = false;
-        for (CodeElement instruction : instructions) {
-            if ((instruction instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD)
-                    ? access.name().equalsString(field)
-                    : holdsThis) {
-                return true;
-            }
-            holdsThis = isThis(instruction);
+    private static boolean passesThis(List<CodeElement> instructions) {
+        return IntStream.range(0, instructions.size() - 1)
+                .anyMatch(i -> isThis(instructions.get(i))
+                        && !(instructions.get(i + 1) instanceof FieldInstruction access
+                                && access.opcode() == Opcode.GETFIELD));
+    }
+
+    /** The program's other classes could read any field of an object that they are handed. */
+    private static boolean callsUnseenCode(CodeElement element, ClassModel model) {
+        if (!(element instanceof InvokeInstruction call)) {
+            return false;
         }
-        return false;
+        return call.owner().equals(model.thisClass())
+                ? !OF_DURABLE.contains(call.name().stringValue())
+                        && model.methods().stream()
+                                .noneMatch(method -> method.methodName().equals(call.name()))
+                : !call.owner().asInternalName().matches("(java|dev/vatline/api)/.*");
     }
 
     private static boolean isThis(CodeElement instruction) {

@@ -1,9 +1,9 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.Schema;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
@@ -11,7 +11,6 @@ import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** A host's continuations. */
 interface HostSteps {

@@ -9,7 +9,6 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
-import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
@@ -17,10 +16,8 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
-import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
-import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
@@ -183,9 +179,7 @@ public final class KernelPrograms implements Programs {
 
     private TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
         return new TurnRunner(
-                new TurnScope(delivery)
-                        .doubting(installation.doubtful())
-                        .inVersion(installation.current()),
+                new TurnScope(delivery).doubting(installation.doubtful()).inVersion(installation.current()),
                 jar.codeOf(delivery.program()));
     }
 

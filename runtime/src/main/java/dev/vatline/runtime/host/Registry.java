@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import java.util.Map;
-import dev.vatline.runtime.program.Vouches;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -11,6 +9,7 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
+import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -18,11 +17,10 @@ import dev.vatline.values.directory.ProgramInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -136,11 +134,14 @@ record Registry(
         }
         String digest = before.digest(target);
         var _ = cache.get(digest, () -> jar(digest).getFirst()).requireRunnable();
-        Map<String, String> moved = past.saved(name).signatures().movedBetween(
-                past.stored(before.digest(before.current())).signatures(), past.stored(digest).signatures());
+        Map<String, String> moved = past.saved(name)
+                .signatures()
+                .movedBetween(
+                        past.stored(before.digest(before.current())).signatures(),
+                        past.stored(digest).signatures());
         if (!moved.isEmpty()) {
-            throw new Refusals.UpgradeRefused(String.join("\n", moved.values())
-                    + "\nTo run version " + target + " all the same, upgrade to its jar");
+            throw new Refusals.UpgradeRefused(String.join("\n", moved.values()) + "\nTo run version " + target
+                    + " all the same, upgrade to its jar");
         }
         return change(name, before, before.digests(), target, before.reach());
     }

@@ -513,7 +513,12 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
-        return loading().whenLoaded(program, registry().jarsOfRollback(program, version), List.of(), steps -> steps.revertNow(program, version));
+        return loading()
+                .whenLoaded(
+                        program,
+                        registry().jarsOfRollback(program, version),
+                        List.of(),
+                        steps -> steps.revertNow(program, version));
     }
 
     @Override

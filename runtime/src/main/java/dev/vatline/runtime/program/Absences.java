@@ -86,15 +86,15 @@ final class Absences {
                 : null;
     }
 
-    /** Why nobody could say what an old object gets for a field, or null. One that only a constructor sets has its own reason. */
+    /** Why nobody could say what an old object gets for a field, or null. */
     static @Nullable String unclear(String path, Part field, Schema saved) {
         String form = field.parent();
-        if (!field.is(Mark.UNCLEAR) || field.is(Mark.NEEDS_VALUE) || !wasRun(Role.FIELD, form, saved)) {
+        if (!field.is(Mark.UNCLEAR) || !wasRun(Role.FIELD, form, saved)) {
             return null;
         }
         Part before = saved.parts().get(path);
         boolean mayBeAbsent = before == null || before.is(Mark.LATE) || before.is(Mark.REMOVED) || field.is(Mark.TAKEN);
-        return mayBeAbsent ? path + " may be new to an object, and " + Initializers.UNCLEAR_ADVICE : null;
+        return mayBeAbsent ? path + " may be new to an object, and " + Initializers.ADVICE : null;
     }
 
     /** Why a new migration would leave an old object with no value for a field that only a constructor sets, or null. */

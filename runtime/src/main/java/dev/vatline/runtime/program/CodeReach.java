@@ -1,8 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.lang.reflect.Executable;
-import java.lang.reflect.Constructor;
-import java.util.function.BinaryOperator;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
@@ -34,6 +31,8 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +46,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -68,11 +68,13 @@ final class CodeReach {
     /** The statement that initializes a static field counts as one: it has the field's name in place of a descriptor. */
     record Method(String owner, String name, String descriptor) {
         static Method of(Executable executable) {
-            Class<?> result = executable instanceof java.lang.reflect.Method method ? method.getReturnType() : void.class;
+            Class<?> result =
+                    executable instanceof java.lang.reflect.Method method ? method.getReturnType() : void.class;
             return new Method(
                     SourceLines.nameOf(executable.getDeclaringClass()),
                     executable instanceof Constructor ? INIT_NAME : executable.getName(),
-                    MethodType.methodType(result, executable.getParameterTypes()).descriptorString());
+                    MethodType.methodType(result, executable.getParameterTypes())
+                            .descriptorString());
         }
 
         boolean isConstant() {
@@ -103,7 +105,10 @@ final class CodeReach {
 
     /** Differs between versions if a method may do something else with its arguments, such as put them in other fields. */
     String fingerprintOfMethod(Method method, Class<?> type) {
-        return fingerprint(List.of(method), lineage(SourceLines.nameOf(type)), (owner, member) -> member.startsWith("lambda$") ? "lambda" : owner + "." + member);
+        return fingerprint(
+                List.of(method),
+                lineage(SourceLines.nameOf(type)),
+                (owner, member) -> member.startsWith("lambda$") ? "lambda" : owner + "." + member);
     }
 
     /** Differs between versions if a conversion's code does. */
@@ -130,6 +135,18 @@ final class CodeReach {
                                 .filter(Field::isEnumConstant)
                                 .map(_ -> savedName(access, loader)))
                 .or(() -> Optional.of(fingerprint(List.of(initializer)) + read));
+    }
+
+    /** Whether a field's initializer asks the time by way of another class. A new durable object may ask its own. */
+    boolean initializerAsksTheTime(Field field) {
+        Method initializer = new Method(SourceLines.nameOf(field.getDeclaringClass()), INITIALIZER, field.getName());
+        return reach(
+                        List.of(initializer),
+                        List.of(),
+                        next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && isDurable(next.owner)))
+                .stream()
+                .flatMap(method -> instructions(method).stream())
+                .anyMatch(Initializers::asksTheTime);
     }
 
     private String savedName(FieldInstruction access, ClassLoader loader) {
@@ -279,13 +296,15 @@ final class CodeReach {
 
     /** It leaves out lines and the program's own names, so moving or renaming code does not change it. */
     private String fingerprint(List<Method> roots) {
-        return fingerprint(roots, List.of(), (owner, member) -> classes.containsKey(owner) ? "own" : owner + "." + member);
+        return fingerprint(
+                roots, List.of(), (owner, member) -> classes.containsKey(owner) ? "own" : owner + "." + member);
     }
 
     /** @param naming gives the word for a class's member */
     private String fingerprint(List<Method> roots, List<String> lineage, BinaryOperator<String> naming) {
         String code = reach(roots, lineage, _ -> true).stream()
-                .flatMap(method -> Stream.concat(instructions(method).stream().map(each -> describe(each, naming)), jumps(method)))
+                .flatMap(method ->
+                        Stream.concat(instructions(method).stream().map(each -> describe(each, naming)), jumps(method)))
                 .collect(Collectors.joining(" "));
         return Jar.digest(code.getBytes(StandardCharsets.UTF_8)).substring(0, 16);
     }
@@ -323,7 +342,9 @@ final class CodeReach {
             case FieldInstruction access ->
                 naming.apply(access.owner().asInternalName(), access.name().stringValue());
             case InvokeDynamicInstruction dynamic ->
-                dynamic.bootstrapArgs().stream().map(argument -> describeArgument(argument, naming)).collect(Collectors.joining());
+                dynamic.bootstrapArgs().stream()
+                        .map(argument -> describeArgument(argument, naming))
+                        .collect(Collectors.joining());
             case LoadInstruction load -> "load" + load.slot();
             case StoreInstruction store -> "store" + store.slot();
             case IncrementInstruction increment -> "add" + increment.constant() + "to" + increment.slot();
@@ -357,7 +378,8 @@ final class CodeReach {
 
     /** @param lineage of the object that is being constructed, if any */
     private Stream<Method> callees(Method caller, List<String> lineage) {
-        return callees.computeIfAbsent(lineage, _ -> new HashMap<>())
+        return callees
+                .computeIfAbsent(lineage, _ -> new HashMap<>())
                 .computeIfAbsent(caller, _ -> findCallees(caller, lineage))
                 .stream();
     }

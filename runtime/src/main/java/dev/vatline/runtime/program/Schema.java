@@ -5,7 +5,6 @@ import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,7 +71,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         STARTS_NULL,
         /** A field that an object's migration takes over. */
         TAKEN,
-        /** A field whose first value depends on whether an assignment is its initializer, which its class does not show. */
+        /** A field whose first value cannot be given to an old object, and that no migration begins by assigning. */
         UNCLEAR,
         /** A field in an earlier form that only a constructor sets, and that the migration from that form leaves unset. */
         UNSET,

@@ -128,22 +128,29 @@ final class SchemaBuilder {
         type.slots().forEach((field, slot) -> {
             String path = Schema.fieldPath(parent, field);
             boolean isInitialized = Initializers.hasInitializer(slot.field());
-            mark(
-                    path,
-                    Mark.NEEDS_VALUE,
-                    form == type.form()
-                            && (needsConstructor.test(slot.field()) || Initializers.isStatement(slot.field())));
+            boolean isUnclear = isUnclear(type, slot, needsConstructor);
+            mark(path, Mark.NEEDS_VALUE, form == type.form() && !isUnclear && needsConstructor.test(slot.field()));
             mark(path, Mark.INITIALIZED, isInitialized);
             mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
-            String absent = Literals.ofDefault(slot.shape().ofAbsent());
-            String first = code.fingerprintOfInitializer(slot.field()).orElse(absent);
-            mark(path, Mark.UNCLEAR, Initializers.isUnclear(slot.field(), form) && !first.equals(absent));
-            mark(
-                    path,
-                    Mark.UNCLEAR,
-                    Initializers.isStatement(slot.field()) && !Initializers.isOverwritten(slot.field(), form));
-            add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, first);
+            mark(path, Mark.UNCLEAR, isUnclear && !type.isOverwritten(slot.field(), form));
+            add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, firstValue(slot));
         });
+    }
+
+    /** Whether a field is not assigned once from constants, and yet may have an initializer that gives it a value. */
+    private boolean isUnclear(ObjectType type, ObjectType.Slot slot, Predicate<Field> needsConstructor) {
+        Field field = slot.field();
+        boolean isChanged = needsConstructor.test(field) || Initializers.isConstructed(field, type.type());
+        return Initializers.isVariable(field)
+                || code.initializerAsksTheTime(field)
+                || (isChanged
+                        && !firstValue(slot)
+                                .equals(Literals.ofDefault(slot.shape().ofAbsent())));
+    }
+
+    private String firstValue(ObjectType.Slot slot) {
+        return code.fingerprintOfInitializer(slot.field())
+                .orElse(Literals.ofDefault(slot.shape().ofAbsent()));
     }
 
     /** A newest migration that does nothing is there only to let fields start as zero, null or empty. */
@@ -159,6 +166,7 @@ final class SchemaBuilder {
                     Mark.UNSET,
                     needsConstructor.test(field)
                             && !Initializers.hasInitializer(field)
+                            && !Initializers.isVariable(field)
                             && !set.contains(field.getName())
                             && !(isMeant && couldBeSet));
         });
@@ -353,7 +361,14 @@ final class SchemaBuilder {
     }
 
     private void add(String path, Role role, String parent, String type, Optional<String> sameAs) {
-        parts.put(path, new Part(results > 0 ? Role.RESULT : role, parent, type, sameAs, migrated > 0 ? Set.of(Mark.MIGRATED) : Set.of()));
+        parts.put(
+                path,
+                new Part(
+                        results > 0 ? Role.RESULT : role,
+                        parent,
+                        type,
+                        sameAs,
+                        migrated > 0 ? Set.of(Mark.MIGRATED) : Set.of()));
         if (parts.size() > MAX_PARTS) {
             throw new ProgramRefused("the program's saved types have more than " + MAX_PARTS + " parts in all");
         }

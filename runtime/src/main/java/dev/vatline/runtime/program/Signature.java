@@ -36,9 +36,10 @@ public record Signature(List<Parameter> parameters, String code, boolean isLates
 
     /** Whether a message that was written for the earlier one could be read with no error. */
     boolean accepts(Signature earlier) {
-        return positions().allMatch(position -> position < earlier.parameters.size()
-                ? fits(earlier, position, position)
-                : parameters.get(position).type.endsWith("?"));
+        return positions()
+                .allMatch(position -> position < earlier.parameters.size()
+                        ? fits(earlier, position, position)
+                        : parameters.get(position).type.endsWith("?"));
     }
 
     /** Whether two parameters could have changed places since the earlier one, for all that their names and types show. */
@@ -52,9 +53,11 @@ public record Signature(List<Parameter> parameters, String code, boolean isLates
     }
 
     private boolean mayReorder(Signature earlier, IntPredicate isInDoubt) {
-        return earlier.positions().filter(isInDoubt).anyMatch(from -> positions()
+        return earlier.positions()
                 .filter(isInDoubt)
-                .anyMatch(to -> from != to && fits(earlier, from, to) && fits(earlier, to, from)));
+                .anyMatch(from -> positions()
+                        .filter(isInDoubt)
+                        .anyMatch(to -> from != to && fits(earlier, from, to) && fits(earlier, to, from)));
     }
 
     /** A position that either lacks is no obstacle. */

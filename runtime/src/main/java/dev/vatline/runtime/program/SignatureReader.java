@@ -37,7 +37,8 @@ final class SignatureReader {
     static Signatures read(CodeReach code, Collection<ObjectType> types) {
         SignatureReader reader = new SignatureReader(code);
         types.forEach(reader::addClass);
-        reader.byMethod.replaceAll((_, signatures) -> signatures.stream().distinct().toList());
+        reader.byMethod.replaceAll(
+                (_, signatures) -> signatures.stream().distinct().toList());
         return new Signatures(reader.byMethod, Set.of());
     }
 
@@ -69,10 +70,13 @@ final class SignatureReader {
             Set<String> names = new TreeSet<>();
             nameOf(declared, i).ifPresent(names::add);
             nameOf(body.orElse(declared), i).ifPresent(names::add);
-            parameters.add(new Parameter(SchemaBuilder.savedType(method.parameters().get(i)), names));
+            parameters.add(
+                    new Parameter(SchemaBuilder.savedType(method.parameters().get(i)), names));
         }
         boolean needsCode = new Signature(parameters, "", true).hasLookalikes();
-        String fingerprint = body.filter(_ -> needsCode).map(found -> code.fingerprintOfMethod(found, type.type())).orElse("");
+        String fingerprint = body.filter(_ -> needsCode)
+                .map(found -> code.fingerprintOfMethod(found, type.type()))
+                .orElse("");
         byMethod.computeIfAbsent(Schema.fieldPath(type.savedName(), name), _ -> new ArrayList<>())
                 .add(new Signature(parameters, fingerprint, true));
     }
@@ -80,14 +84,21 @@ final class SignatureReader {
     /** The method that does the work. For a generic interface, that is the one that the compiler's bridge calls. */
     private Optional<CodeReach.Method> bodyOf(ObjectType type, String name, String descriptor) {
         List<String> owners = code.ancestry(SourceLines.nameOf(type.type()));
-        return code.resolve(owners, name, descriptor).flatMap(found -> isBridge(found)
-                ? code.instructions(found).stream()
-                        .flatMap(each -> each instanceof InvokeInstruction call && call.name().equalsString(name)
-                                ? code.resolve(code.ancestry(call.owner().asInternalName()), name, call.type().stringValue())
-                                        .stream()
-                                : Stream.empty())
-                        .findFirst()
-                : Optional.of(found));
+        return code.resolve(owners, name, descriptor)
+                .flatMap(found -> isBridge(found)
+                        ? code.instructions(found).stream()
+                                .flatMap(each -> each instanceof InvokeInstruction call
+                                                && call.name().equalsString(name)
+                                        ? code
+                                                .resolve(
+                                                        code.ancestry(
+                                                                call.owner().asInternalName()),
+                                                        name,
+                                                        call.type().stringValue())
+                                                .stream()
+                                        : Stream.empty())
+                                .findFirst()
+                        : Optional.of(found));
     }
 
     private boolean isBridge(CodeReach.Method method) {
@@ -104,10 +115,11 @@ final class SignatureReader {
 
     /** Maven, Gradle and Kotlin's compiler keep local variables' names unless they are told not to. */
     private static Optional<Utf8Entry> variableName(MethodModel method, int position) {
-        int slot = 1 + method.methodTypeSymbol().parameterList().stream()
-                .limit(position)
-                .mapToInt(type -> TypeKind.from(type).slotSize())
-                .sum();
+        int slot = 1
+                + method.methodTypeSymbol().parameterList().stream()
+                        .limit(position)
+                        .mapToInt(type -> TypeKind.from(type).slotSize())
+                        .sum();
         return method.code().flatMap(body -> body.findAttribute(Attributes.localVariableTable())).stream()
                 .flatMap(table -> table.localVariables().stream())
                 .filter(variable -> variable.slot() == slot && variable.startPc() == 0)

@@ -22,8 +22,7 @@ public record Signatures(Map<String, List<Signature>> byMethod, Set<String> vouc
 
     /** For each method whose saved arguments could reach other parameters in the next version: why. */
     Map<String, String> problems(Signatures next) {
-        return judge(next, (earlier, signature) ->
-                moved(earlier, signature).or(() -> unproven(earlier, signature)));
+        return judge(next, (earlier, signature) -> moved(earlier, signature).or(() -> unproven(earlier, signature)));
     }
 
     /**
@@ -42,8 +41,10 @@ public record Signatures(Map<String, List<Signature>> byMethod, Set<String> vouc
         Set<String> allVouched = new TreeSet<>(vouched);
         allVouched.addAll(next.vouched);
         next.byMethod.forEach((method, latest) -> {
-            all.put(method, Stream.concat(replaced(method, latest).map(Signature::superseded), latest.stream())
-                    .toList());
+            all.put(
+                    method,
+                    Stream.concat(replaced(method, latest).map(Signature::superseded), latest.stream())
+                            .toList());
             if (vouches.has(Vouches.Claim.PARAMETERS, method)) {
                 allVouched.add(method);
             }
@@ -55,24 +56,33 @@ public record Signatures(Map<String, List<Signature>> byMethod, Set<String> vouc
         Map<String, String> problems = new TreeMap<>();
         next.byMethod.forEach((method, latest) -> latest.stream()
                 .filter(signature -> !isUnchanged(method, signature))
-                .flatMap(signature -> rule.apply(replaced(method, latest).filter(signature::accepts).toList(), signature)
-                        .stream())
+                .flatMap(signature ->
+                        rule
+                                .apply(
+                                        replaced(method, latest)
+                                                .filter(signature::accepts)
+                                                .toList(),
+                                        signature)
+                                .stream())
                 .findFirst()
                 .ifPresent(problem -> problems.put(method, method + problem)));
         return problems;
     }
 
     private boolean isUnchanged(String method, Signature signature) {
-        return of(method).anyMatch(known -> known.isLatest()
-                && known.parameters().equals(signature.parameters())
-                && (signature.hasNames() || !signature.hasLookalikes() || runsTheSame(known, signature)));
+        return of(method)
+                .anyMatch(known -> known.isLatest()
+                        && known.parameters().equals(signature.parameters())
+                        && (signature.hasNames() || !signature.hasLookalikes() || runsTheSame(known, signature)));
     }
 
     /** A method's signatures whose messages none of the latest is known to be for. */
     private Stream<Signature> replaced(String method, List<Signature> latest) {
-        return of(method).filter(known -> known.hasNames()
-                ? latest.stream().noneMatch(signature -> signature.parameters().equals(known.parameters()))
-                : known.isLatest());
+        return of(method)
+                .filter(known -> known.hasNames()
+                        ? latest.stream()
+                                .noneMatch(signature -> signature.parameters().equals(known.parameters()))
+                        : known.isLatest());
     }
 
     private Stream<Signature> of(String method) {
@@ -81,9 +91,10 @@ public record Signatures(Map<String, List<Signature>> byMethod, Set<String> vouc
 
     private static Optional<String> moved(List<Signature> earlier, Signature next) {
         return earlier.stream()
-                .filter(before -> next.positions().anyMatch(to -> before.positions()
-                        .anyMatch(from -> from != to
-                                && !Collections.disjoint(before.namesAt(from), newNamesAt(to, earlier, next)))))
+                .filter(before -> next.positions()
+                        .anyMatch(to -> before.positions()
+                                .anyMatch(from -> from != to
+                                        && !Collections.disjoint(before.namesAt(from), newNamesAt(to, earlier, next)))))
                 .findFirst()
                 .map(before -> " took " + before.show() + " and would take " + next.show()
                         + ", so saved calls and steps would give their arguments to other parameters");

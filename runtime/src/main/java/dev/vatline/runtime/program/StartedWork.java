@@ -47,13 +47,15 @@ final class StartedWork {
 
     private Stream<String> startedBy(Instruction instruction, ClassLoader loader) {
         return switch (instruction) {
-            case InvokeInstruction call when call.opcode() == Opcode.INVOKEINTERFACE ->
+            case InvokeInstruction call
+            when call.opcode() == Opcode.INVOKEINTERFACE ->
                 describe(call.owner().asInternalName(), call.name().stringValue(), loader);
-            case InvokeDynamicInstruction reference -> reference.bootstrapArgs().stream()
-                    .flatMap(argument -> argument instanceof DirectMethodHandleDesc method
-                                    && method.kind() == DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL
-                            ? describe(CodeReach.ownerOf(method), method.methodName(), loader)
-                            : Stream.empty());
+            case InvokeDynamicInstruction reference ->
+                reference.bootstrapArgs().stream()
+                        .flatMap(argument -> argument instanceof DirectMethodHandleDesc method
+                                        && method.kind() == DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL
+                                ? describe(CodeReach.ownerOf(method), method.methodName(), loader)
+                                : Stream.empty());
             default -> Stream.empty();
         };
     }

@@ -91,9 +91,7 @@ final class Statics {
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         Object value = read(field, owner);
         int levels = constancy.openLevels(value);
-        if (value != null
-                && loader.isOfLibrary(value.getClass())
-                && followed.add(new Followed(field, 0))) {
+        if (value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
             for (Site site : accesses(field)) {
                 Site change =
                         SourceLines.isWrite(site) || site.isIn("<clinit>") ? null : SharedValueFlow.firstChange(site);

@@ -1,9 +1,9 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.runtime.program.Vouches.Claim;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
+import dev.vatline.runtime.program.Vouches.Claim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -106,9 +106,11 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
     private List<Problem> unvouched(Map<String, String> byMethod) {
         return byMethod.entrySet().stream()
                 .filter(each -> !vouches.has(Claim.PARAMETERS, each.getKey()))
-                .map(each -> new Problem(each.getKey() + "()", each.getValue()
-                        + ": keep their order, or add a method with another name; if each still means what the one in its place did, use "
-                        + Claim.PARAMETERS.option(each.getKey())))
+                .map(each -> new Problem(
+                        each.getKey() + "()",
+                        each.getValue()
+                                + ": keep their order, or add a method with another name; if each still means what the one in its place did, use "
+                                + Claim.PARAMETERS.option(each.getKey())))
                 .toList();
     }
 

@@ -120,6 +120,13 @@ public final class ObjectType {
         return field.getType() != Optional.class && Initializers.isConstructed(field, type);
     }
 
+    /** Whether an object in this form has a migration that begins by assigning the field. */
+    public boolean isOverwritten(Field field, int form) {
+        return form < form()
+                && Initializers.isOverwritten(
+                        field, form, migrations.get(form - 1).method().getDeclaringClass());
+    }
+
     /** Whether a field's value is no collection itself, but has one inside that its holder could fill. */
     public static boolean hasContainerInside(Slot slot) {
         return !(slot.shape() instanceof ConvertedShape)

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -146,18 +145,16 @@ final class SavedFields {
     private static @Nullable Object firstValue(ObjectType.Slot slot, LiveObject object, int form) {
         Field field = slot.field();
         Object absent = slot.shape().ofAbsent();
-        if (Initializers.isStatement(field) && Initializers.isOverwritten(field, form)) {
-            return absent;
-        } else if (field.getType() == Optional.class && Initializers.isInABody(field)) {
-            // So is one that the constructor sets from a parameter.
-            return absent;
-        } else if (!Initializers.isStateful(field)) {
-            Object first = Initializers.run(field, object.instance(), absent);
-            if (!Initializers.isUnclear(field, form) || RoundTrip.isSame(first, absent)) {
-                return first;
-            }
+        boolean isVariable = Initializers.isVariable(field);
+        if (!isVariable && !Initializers.isConstructed(field, object.type().type())) {
+            return Initializers.run(field, object.instance(), absent);
         }
-        throw ValueException.wrongType("the object was saved without it, and " + Initializers.UNCLEAR_ADVICE);
+        // If the first value is zero, null or empty anyway, it does not matter whether it was meant to run.
+        if (object.type().isOverwritten(field, form)
+                || (!isVariable && RoundTrip.isSame(Initializers.run(field, object.instance(), absent), absent))) {
+            return absent;
+        }
+        throw ValueException.wrongType("the object was saved without it, and " + Initializers.ADVICE);
     }
 
     private static int ancestors(Class<?> type) {

@@ -12,7 +12,6 @@ import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
-import dev.vatline.wire.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +55,8 @@ class FirstReleaseOrdersTest {
     @Test
     void aRollbackKeepsTheOrderThatAnUnsortedTypeSaved() {
         finish(release(
-                "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a, long b) {} R r;", FrontDesk.Intent.UPGRADE));
+                "List<Day> days = List.of(Day.SUN, Day.MON); record R(long a, long b) {} R r;",
+                FrontDesk.Intent.UPGRADE));
         install();
         long later = bench.create("app.A");
 

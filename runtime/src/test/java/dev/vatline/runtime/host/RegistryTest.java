@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.Signatures;
-import dev.vatline.values.directory.DeployOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +10,9 @@ import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.program.Signatures;
 import dev.vatline.values.PlainValues;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -58,8 +58,7 @@ class RegistryTest {
         release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
         finish(release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE));
         bench.call(HOST, "subscribe", "app", 1);
-        Act.Await staged = Bench.acts(revert(null), Act.Await.class)
-                .getFirst();
+        Act.Await staged = Bench.acts(revert(null), Act.Await.class).getFirst();
         bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
         Act.Await switched = Bench.acts(bench.resume(staged), Act.Await.class).getFirst();
         bench.settle(switched.promises()[0], new Outcome.Failure(Outcome.Certainty.NOT_RUN, "ConnectionCut", "", ""));

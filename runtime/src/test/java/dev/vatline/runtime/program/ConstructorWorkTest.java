@@ -2,9 +2,9 @@ package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.wire.Act;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Act;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,8 +48,10 @@ class ConstructorWorkTest {
     void aMigrationThatHasAlreadyRunIsNotEnough() {
         assertThat(app.upgrade(source("", MIGRATION.formatted(1, "")))).isEmpty();
         assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, TIMER)))).hasSize(1);
-        assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, "") + MIGRATION.formatted(2, TIMER)))).hasSize(1);
-        assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, TIMER) + MIGRATION.formatted(2, TIMER)))).isEmpty();
+        assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, "") + MIGRATION.formatted(2, TIMER))))
+                .hasSize(1);
+        assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, TIMER) + MIGRATION.formatted(2, TIMER))))
+                .isEmpty();
     }
 
     @Test

@@ -4,15 +4,18 @@ import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.runtime.Jars;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
     private static final String MIGRATION = " record None() {} @Migration(from = 1) void f(None old) {}";
+
+    private static final String UNCLEAR =
+            "app.A.n may be new to an object, and it is not assigned once, from constants";
 
     private final Versions app = new Versions(source("int early;", "", "0"));
 
@@ -24,9 +27,9 @@ class FirstValuesTest {
             String n;                                          | String n = "none";
             List<Long> n;                                      | List<Long> n = List.of(1L);
             enum T { A, B } T n = T.A;                         | enum T { A, B } T n = T.B;
-            long n = f(); long f() { return 1; }               | long n = f(); long f() { return 2; }
+            long n = f(); static long f() { return 1; }        | long n = f(); static long f() { return 2; }
             static final BigDecimal R = BigDecimal.ONE; BigDecimal n = R; | static final BigDecimal R = BigDecimal.TEN; BigDecimal n = R;
-            int other = 3; long n = early;                     | int other = 3; long n = other;
+            final long b = Math.abs(2), c = Math.abs(3); long n = b; | final long b = Math.abs(2), c = Math.abs(3); long n = c;
             """)
     void aLaterVersionCannotGiveAnotherValueUnlessThatIsMeant(String second, String third) {
         assertThat(upgrade(second)).isEmpty();
@@ -49,8 +52,8 @@ class FirstValuesTest {
             Set<Long> n;             | List<Long> n = new ArrayList<>();
             Map<Long, Long> n;       | Map<Long, Long> n = new HashMap<>();
             String n;                | String n = null;
-            long n = 2L * early;     | @SavedAs("n") long m = 2L * early;
-            long a; long n = a;      | @SavedAs("a") long b; long n = b;
+            long n = Math.abs(2);    | @SavedAs("n") long m = Math.abs(2);
+            final long a = Math.abs(2); long n = a; | @SavedAs("a") final long b = Math.abs(2); long n = b;
             enum T { A } T n = T.A;  | enum T { Z, A } T n = T.A;
             enum T { A } T n = T.A;  | enum T { @SavedAs("A") B } T n = T.B;
             """)
@@ -81,30 +84,13 @@ class FirstValuesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Optional<Long> n = Optional.of(100L); A(boolean vip) { if (vip) n = Optional.empty(); } | false | Optional[100]
-            long n = 100; A(boolean vip) { if (vip) n = 900; }                                      | true  | 100
-            long n = 100; A(boolean vip) { n = 900; } A() {}                                        | true  | 100
-            String n; A(String given) { n = given; n = n.trim(); }                                  | true  | null
+            String n; A(String given) { n = given; n = n.trim(); }      | null
+            long n; A(int given) { if (given > 0) n = 500; }            | 0
+            Optional<Long> n; A(long given) { n = Optional.of(given); } | Optional.empty
             """)
-    void anInitializerRunsThoughAConstructorCouldGoOnToChangeItsField(String members, boolean migrates, String first) {
-        assertThat(upgrade(members.replace(" A(", "\nA(") + (migrates ? MIGRATION : ""), "n"))
-                .isEmpty();
-        assertThat(app.run("")).isEqualTo(first);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "long n; A(int given) { early = given; n = 500; n += given; }",
-                "long n;\nA(int given) {\nn = 500;\nn += given;\n}",
-                "long above = 1;\nlong n;\nA() {\nn = 500;\nn++;\n}",
-                "long n;\nA() {\nn = 500;\nn++;\n}\nA(int given) {\nn = 500;\n}",
-                "long n;\npublic A() {\nn = 500;\nn++;\n}",
-                "String text; long n; A(String given) { text = given; n = text.length(); n++; }"
-            })
-    void whatOnlyAConstructorsBodySetsIsZeroForAMigration(String members) {
+    void whatAConstructorSetsFromAParameterStartsEmptyForAMigration(String members, String first) {
         assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
-        assertThat(app.run("")).isEqualTo("0");
+        assertThat(app.run("")).isEqualTo(first);
     }
 
     @ParameterizedTest
@@ -163,24 +149,78 @@ class FirstValuesTest {
                 .startsWith("app.A.n is set only by the constructor");
     }
 
-    /** Each compiles as its neighbour does, which must give another value. */
+    /** {@code early} stands for a balance, which has changed since the object was made. */
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "long n;\nA() { n = early; }",
+                "\nlong n = early + 5000;\nA(int given) {\nearly = given;\n}",
+                "long n;\nA(int given) {\nearly = given;\nn = early;\n}",
+                "long n;\nA(int given) { n = early; early = given; }",
+                "long n; final long m;\nA(int given) {\nearly = given;\nm = 1000;\nn = 5 * m;\n}",
+                "long n; long grant() { early += 500; return 500; }\nA(int given) {\nearly = given;\nn = grant();\n}",
+                "long n; long m = 1000; { n = 5 * m; }",
+                "\nlong m = 1000;\nlong n = 5 * m;",
                 "\nlong n;\nA() {\nn = 500;\nn++;\n}",
-                "\nlong n = 500;\n{\nn++;\n}",
-                "long n; A(int given) { n = 500; n += given; }",
-                "long n = 500; A(int given) { n += given; }"
+                "\nlong n = 500;\nA() {\nn++;\n}",
+                "long n; A(int given) { early = given; n = 500; n += given; }",
+                "long n = 100;\nA(boolean vip) { if (vip) n = 900; }",
+                "long n = 100;\nA(boolean vip) { n = 900; }\nA() {}",
+                "\nlong n = now().toEpochMilli();",
+                "long n;\nA(int given) {\nearly = given;\nn = now().toEpochMilli();\n}",
+                "long n = stamp(); static long stamp() { return Instant.now().toEpochMilli(); }",
+                "long n = (Object) 5L instanceof Long five ? five : 0;"
             })
-    void whatCouldBeEitherIsRefusedOrParkedUntilTheMigrationAssignsIt(String members) {
+    void anyOtherFirstValueIsRefusedOrParkedUntilAMigrationBeginsByAssigningIt(String members) {
         String adding = members + MIGRATION.replace("old) {}", "old) { n += 7; }");
-        assertThat(upgrade(adding, "n")).startsWith("app.A.n may be new to an object, and its first assignment");
-        app.force(source("int early; " + adding, "", "n"));
-        assertThat(app.run("")).startsWith("parked: WrongType: field A.n").contains("begin a @Migration by");
+        for (String refused : List.of(members, adding)) {
+            assertThat(app.upgrade(Jars.compile(source("int early; " + refused, "", "n")), true))
+                    .singleElement()
+                    .asString()
+                    .startsWith(UNCLEAR);
+            app.force(source("int early; " + refused, "", "n"));
+            assertThat(app.run("")).startsWith("parked: WrongType: field A.n").contains("@Migration");
+        }
 
         assertThat(upgrade(adding.replace("n += 7", "early = early + 1; n = early; n += 7"), "n"))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo("8");
+    }
+
+    @Test
+    void aMigrationThatTakesTheFieldKeepsItInObjectsThatHaveIt() {
+        app.force(source("int early; long n = early + 5;", "", "n"));
+        long younger = app.create();
+        app.switchTo(1);
+        String taking = "long n = early + 5; record Old(Optional<Long> n) {}"
+                + " @Migration(from = 1) void f(Old old) { n = old.n().orElse(9L); }";
+        assertThat(app.upgrade(Jars.compile(source("int early; " + taking, "", "n")), true))
+                .isEmpty();
+        assertThat(List.of(app.run(""), app.run(younger, ""))).containsExactly("9", "5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n = twice();", "log(); n = 2 * early + 14;"})
+    void aMigrationCanUseMethodsThatDoNotReadTheField(String body) {
+        String members = "long n = twice(); long twice() { return 2 * early + 14; } void log() {}";
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("14");
+    }
+
+    @Test
+    void aMigrationCanAssignAnAncestorsField() {
+        String parent = "abstract class B extends Durable<Void> { long n = now().toEpochMilli(); }";
+        String members = "int early;" + MIGRATION.replace("old) {}", "old) { n = 7; }");
+        assertThat(app.upgrade(source(members, "", "n").replace("Durable<Void>", "B") + parent))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("7");
+    }
+
+    @Test
+    void aFirstValueThatAsksTheTimeInAnotherClassIsRefused() {
+        assertThat(upgrade("record Stamp(Instant at) { Stamp() { this(Instant.now()); } } Stamp n = new Stamp();"))
+                .startsWith(UNCLEAR);
     }
 
     @ParameterizedTest
@@ -188,22 +228,20 @@ class FirstValuesTest {
     void aMigrationThatMayNotAssignItFirstIsNotEnough(String body) {
         String members = "long n = 500; A() { n++; } void g() { early = (int) n; }";
         assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }")))
-                .contains("its first assignment may be");
+                .startsWith(UNCLEAR);
     }
 
-    @Test
-    void anOptionalThatCouldBeEitherIsRefusedWithNoMigrationToo() {
-        assertThat(upgrade("Optional<Long> n; A() { n = Optional.of(1L); if (early > 0) n = Optional.empty(); }"))
-                .contains("its first assignment may be");
-    }
-
-    @Test
-    void withNoLineNumbersItCouldAlwaysBeEither() {
-        String members = "int early;\nlong n = 500;\nA(int given) {\nn += given;\n}" + MIGRATION;
-        assertThat(app.upgrade(Jars.compile(source(members, "", "n"), "-g:none"), true))
-                .singleElement()
-                .asString()
-                .contains("its first assignment may be");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Optional<Long> n; A() { n = Optional.of(1L); if (early > 0) n = Optional.empty(); }",
+                "Optional<Long> n = Optional.of(100L);\nA(boolean vip) { if (vip) n = Optional.empty(); }",
+                "Optional<Integer> n;\nA(int given) {\nearly = given;\nn = Optional.of(early);\n}"
+            })
+    void anOptionalFollowsTheSameRule(String members) {
+        assertThat(upgrade(members)).startsWith(UNCLEAR);
+        app.force(source("int early; " + members, "", "n"));
+        assertThat(app.run("")).startsWith("parked: WrongType: field A.n");
     }
 
     @ParameterizedTest
@@ -211,13 +249,13 @@ class FirstValuesTest {
             List<Long> n = new ArrayList<>(); A() { n.add(1L); } | []
             long n = 0; A() { n++; }                             | 0
             """)
-    void thatDoesNotMatterIfBothGiveTheSameValue(String members, String first) {
+    void aFieldThatStartsEmptyEitherWayNeedsOnlySomeMigration(String members, String first) {
         assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
         assertThat(app.run("")).isEqualTo(first);
     }
 
     @Test
-    void norIfEveryObjectHasTheField() {
+    void aFieldThatEveryObjectHasNeedsNoAssigning() {
         String members = "long n = 500; A() { n++; }";
         Versions always = new Versions(source(members, "", "n"));
         assertThat(always.upgrade(source(members + MIGRATION, "", "n"))).isEmpty();
@@ -228,89 +266,24 @@ class FirstValuesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "long n = 100;\nA() {\nn++;\n}",
-                "long above = 1;\nA() {\nn++;\n}\nlong n = 100;",
-                "long n = 100;\nA(int given) {\nn += given;\n}",
-                "A(int given) {\nn += given;\n}\nlong n = 100;",
-                "{ int local = 1; early = local; }\nlong n = 100;\nA() {\nn++;\n}"
-            })
-    void anInitializerOnItsOwnLineIsNotTakenForThat(String members) {
-        assertThat(upgrade("\n" + members + MIGRATION, "n")).isEmpty();
-        assertThat(app.run("")).isEqualTo("100");
-    }
-
-    /** {@code early} stands for a balance, which has changed since the object was made. */
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "final long n; final long m;\nA(int given) {\nearly = given;\nm = 1000;\nn = 5 * m;\n}",
-                "long n;\nA(int given) {\nearly = given;\nn = early;\n}",
-                "long n; long grant() { early += 500; return 500; }\nA(int given) {\nearly = given;\nn = grant();\n}",
-                "long n;\nA(int given) { n = early; early = given; }",
-                "long n;\nA() {\nn = early;\n}",
-                "long n; long m = 1000; { n = 5 * m; }",
-                "Optional<Integer> n;\nA(int given) { n = Optional.of(early); early = given; }"
-            })
-    void aConstructorsStatementThatUsesOtherFieldsNeverRunsOnAnOldObject(String members) {
-        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
-        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
-        app.force(source("int early; " + members, "", "n"));
-        assertThat(app.run("")).startsWith("parked: WrongType: field A.n");
-
-        String assigning = MIGRATION
-                .replace("old) {}", "old) { n = %s; }")
-                .formatted(members.startsWith("Optional") ? "Optional.of(7)" : "7");
-        assertThat(upgrade(members.replace("final ", "") + assigning, "n + ' ' + early"))
-                .isEmpty();
-        assertThat(app.run("")).matches("(7|Optional\\[7]) 0");
-    }
-
-    /** The first release's manual advised this, and every release leaves an Optional empty if it is set from a parameter. */
-    @Test
-    void anOptionalThatSurelyOnlyTheConstructorSetsIsEmptyIfAReleaseAcceptedIt() {
-        String members = "Optional<Integer> n;\nA(int given) {\nearly = given;\nn = Optional.of(early);\n}";
-        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
-        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
-        app.force(source("int early; " + members, "", "n"));
-        assertThat(app.run("")).isEqualTo("Optional.empty");
-    }
-
-    @Test
-    @ExpectedToFail("this compiles as an initializer on the class's first line does, which must run")
-    void norDoesItInAConstructorThatLooksLikeTheCompilers() {
-        assertThat(upgrade("long n;\nA() { n = early; }")).isNotEmpty();
-    }
-
-    @Test
-    void oneThatOnlyAsksTheTimeIsRefusedButGoesOnIfAReleaseAcceptedIt() {
-        String members = "Instant n;\nA(int given) {\nearly = given;\nn = now();\n}";
-        assertThat(upgrade(members, "n")).startsWith("app.A.n is new, and the constructor sets or fills it");
-        assertThat(upgrade(members + MIGRATION, "n")).contains("its first assignment may be");
-        app.force(source("int early; " + members, "", "n"));
-        assertThat(app.run("")).startsWith("1970-");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
                 "long n;\nA(int given) {\nearly = given;\nn = 5000;\n}",
                 "final long m; final long n;\nA(int given) {\nearly = given;\nm = 1000;\nn = 5 * m;\n}",
                 "long n; Table<Long, Long> t;\nA(int given) {\nearly = given;\nt = table();\nn = 5000;\n}",
-                "\nlong n = early + 5000;\nA(int given) {\nearly = given;\n}",
-                "\nA(int given) {\nearly = given;\n}\nlong n = early + 5000;",
-                "\nlong m = 1000;\nlong n = 5 * m;",
-                "\nlong m = 1000;\nlong n = List.of(m)\n.stream()\n.mapToLong(x -> 5 * x)\n.sum();",
-                "\nlong m = 1000;\nlong n =\nearly > 0\n? 1\n: 5 * m;"
+                "long n = 5000;",
+                "long n;\nA() { n = 5000; }",
+                "\nfinal long m = Math.abs(1000);\nlong n = List.of(m)\n.stream()\n.mapToLong(x -> 5 * x)\n.sum();",
+                "\nfinal long m = Math.abs(1000);\nlong n =\nm < 0\n? 1\n: 5 * m;"
             })
-    void whatIsAnInitializerOrAsGoodAsOneStillRuns(String members) {
-        assertThat(upgrade(members, "n")).isEmpty();
+    void oneAssignmentFromConstantsRunsWhereverItIsWritten(String members) {
+        assertThat(app.upgrade(Jars.compile(source("int early; " + members, "", "n"), "-g:none"), false))
+                .isEmpty();
         assertThat(app.run("")).isEqualTo("5000");
     }
 
     @Test
     void aNewRecordsNumberCanBeRead() {
         String rules = "record Rules(long limit, List<String> days) {} Rules rules = new Rules(100, List.of());";
-        assertThat(upgrade(rules + " long n = rules.limit(); A() { early = (int) rules.limit(); }", "n"))
+        assertThat(upgrade(rules + " A() { early = (int) rules.limit(); }", "rules.limit()"))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo("100");
     }
@@ -319,7 +292,7 @@ class FirstValuesTest {
     void aRecordThatTheConstructorCouldFillIsRefused() {
         String book = "record Book(List<String> owners) {} Book book = new Book(new ArrayList<>());";
         assertThat(upgrade(book + " A(String owner) { book.owners().add(owner); }"))
-                .startsWith("app.A.book is new, and the constructor sets or fills it");
+                .startsWith("app.A.book may be new to an object");
         assertThat(upgrade(book + " record Fee(long n) {} Fee fee = new Fee(5); A() { early = (int) fee.n(); }"))
                 .isEmpty();
     }

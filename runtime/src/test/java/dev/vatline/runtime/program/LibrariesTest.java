@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.directory.FrontDesk;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -225,14 +230,27 @@ class LibrariesTest {
     }
 
     @Test
-    void aStaticCacheThatAnEarlierReleaseDeployedStillRunsButCannotBeDeployed() {
+    void aStaticCacheThatAnEarlierReleaseDeployedParksItsVatsUntilItIsCorrected() {
         byte[] jar = jar(
                 GUAVA,
                 "com.google.common.cache.*",
                 "RATES.put(1, 7); result = RATES.getIfPresent(1);",
                 "static final Cache<Integer, Integer> RATES = CacheBuilder.newBuilder().build();");
-        Bench stored = bench(new ProgramCache(Runnable::run).get("digest", () -> jar), "app");
-        assertThat(stored.ask(stored.create("app.App"), "run")).isEqualTo(7L);
+        byte[] corrected = jar(GUAVA, "com.google.common.cache.*", "result = 7;", "");
+        Bench kernel = new Bench(
+                "app",
+                new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
+                        ::run);
+        Consumer<byte[]> install = version ->
+                kernel.ask(Names.host(0), "install", "app", Jar.digest(version), null, List.of(), List.of(version));
+        install.accept(corrected);
+        long vat = kernel.create("app.App");
+        install.accept(jar);
+        Turn waiting = kernel.call(vat, "run");
+        assertThat(waiting.isParked()).isTrue();
+        assertThat(waiting.outcome().toString()).contains("the static field RATES holds");
+        install.accept(corrected);
+        assertThat(kernel.ask(vat, "run")).isEqualTo(7L);
 
         Bench host = Bench.onClassPath();
         List<Act.Await> steps =

@@ -2,9 +2,9 @@ package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.wire.Act;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Act;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,21 +29,23 @@ class ParameterOrderTest {
             interface R extends Remote {} class A extends Durable<S> implements R, S { String booked; public void settle(%1$s) { booked = "" + %2$s; } }""";
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        STEP,
-        "interface I extends Remote { void settle(%1$s); } class A extends Durable<Void> implements I { public void settle(%1$s) {} }",
-        "interface S { void settle(long a, long b); } interface R extends Remote {} class A extends Durable<S> implements R, S { public void settle(%1$s) {} }",
-        "interface S { default void settle(%1$s) {} } interface R extends Remote {} class A extends Durable<S> implements R, S {}",
-        "interface S { void settle(%1$s); } abstract class B extends Durable<S> { public void settle(%1$s) {} } interface R extends Remote {} class A extends B implements R, S {}",
-        "interface I extends Remote {} class A extends Durable<Void> implements I { A() {} A(%1$s) {} }"
-    })
+    @ValueSource(
+            strings = {
+                STEP,
+                "interface I extends Remote { void settle(%1$s); } class A extends Durable<Void> implements I { public void settle(%1$s) {} }",
+                "interface S { void settle(long a, long b); } interface R extends Remote {} class A extends Durable<S> implements R, S { public void settle(%1$s) {} }",
+                "interface S { default void settle(%1$s) {} } interface R extends Remote {} class A extends Durable<S> implements R, S {}",
+                "interface S { void settle(%1$s); } abstract class B extends Durable<S> { public void settle(%1$s) {} } interface R extends Remote {} class A extends B implements R, S {}",
+                "interface I extends Remote {} class A extends Durable<Void> implements I { A() {} A(%1$s) {} }"
+            })
     void aSwapIsRefusedWhicheverOptionKeptTheNames(String source) {
         for (String option : List.of("-parameters", "-g")) {
             Versions app = new Versions(Jars.compile(source.formatted(FIRST, "cents"), option));
             assertThat(app.upgrade(Jars.compile(source.formatted(SWAPPED, "cents"), option), true))
                     .singleElement()
                     .asString()
-                    .containsPattern("app\\.A\\.\\w+ took \\(\\S*cents, \\S*fee\\) and would take \\(\\S*fee, \\S*cents\\), so saved");
+                    .containsPattern(
+                            "app\\.A\\.\\w+ took \\(\\S*cents, \\S*fee\\) and would take \\(\\S*fee, \\S*cents\\), so saved");
         }
     }
 
@@ -91,7 +93,11 @@ class ParameterOrderTest {
     @Test
     void aStepThatWasRemovedCannotReturnWithItsParametersSwapped() {
         Versions app = new Versions(STEP.formatted(FIRST, "cents"));
-        assertThat(app.upgrade(Jars.compile("interface R extends Remote {} class A extends Durable<Void> implements R { String booked; }"), true)).isEmpty();
+        assertThat(app.upgrade(
+                        Jars.compile(
+                                "interface R extends Remote {} class A extends Durable<Void> implements R { String booked; }"),
+                        true))
+                .isEmpty();
         assertThat(app.upgrade(STEP.formatted(SWAPPED, "cents"))).hasSize(1);
         assertThat(app.upgrade(STEP.formatted(FIRST, "cents"))).isEmpty();
     }
@@ -100,7 +106,8 @@ class ParameterOrderTest {
     void aNameCannotMoveByWayOfAnother() {
         Versions app = new Versions(STEP.formatted(FIRST, "cents"));
         assertThat(app.upgrade(STEP.formatted("long amount, long fee", "fee"))).isEmpty();
-        assertThat(app.upgrade(STEP.formatted("long amount, long cents", "cents"))).hasSize(1);
+        assertThat(app.upgrade(STEP.formatted("long amount, long cents", "cents")))
+                .hasSize(1);
     }
 
     @Test
@@ -110,12 +117,20 @@ class ParameterOrderTest {
         assertThat(app.upgrade(Jars.compile(unrelated, NO_NAMES), false)).isEmpty();
 
         byte[] changed = Jars.compile(STEP.formatted(FIRST, "fee"), NO_NAMES);
-        assertThat(app.upgrade(changed, true)).singleElement().asString().contains("this jar has no names", "-parameters");
+        assertThat(app.upgrade(changed, true))
+                .singleElement()
+                .asString()
+                .contains("this jar has no names", "-parameters");
         assertThat(app.upgrade(changed, false, "parameters:app.A.other")).hasSize(1);
         assertThat(app.upgrade(changed, false, VOUCH)).isEmpty();
 
-        assertThat(app.upgrade(STEP.formatted(SWAPPED, "fee"))).singleElement().asString().contains("the previous jar has no names");
-        assertThat(app.upgrade(STEP.formatted(FIRST, "fee"))).as("the same code, now with names").isEmpty();
+        assertThat(app.upgrade(STEP.formatted(SWAPPED, "fee")))
+                .singleElement()
+                .asString()
+                .contains("the previous jar has no names");
+        assertThat(app.upgrade(STEP.formatted(FIRST, "fee")))
+                .as("the same code, now with names")
+                .isEmpty();
     }
 
     @Test
@@ -125,12 +140,14 @@ class ParameterOrderTest {
                 record Entry(long %1$s, long %2$s) {}
                 interface R extends Remote {} class A extends Durable<S> implements R, S { Entry e; public void settle(long %1$s, long %2$s) { e = new Entry(%1$s, %2$s); } }""";
         Versions app = new Versions(Jars.compile(source.formatted("cents", "fee"), NO_NAMES));
-        assertThat(app.upgrade(Jars.compile(source.formatted("fee", "cents"), NO_NAMES), true)).hasSize(1);
+        assertThat(app.upgrade(Jars.compile(source.formatted("fee", "cents"), NO_NAMES), true))
+                .hasSize(1);
     }
 
     @Test
     void aKeysComponentsCannotChangePlaces() {
-        String source = "record K(%s) {} interface R extends Remote {} class A extends Durable<Void> implements R { Table<K, Long> t = table(); }";
+        String source =
+                "record K(%s) {} interface R extends Remote {} class A extends Durable<Void> implements R { Table<K, Long> t = table(); }";
         assertThat(new Versions(source.formatted(FIRST)).upgrade(Jars.compile(source.formatted(SWAPPED)), true))
                 .isNotEmpty()
                 .allMatch(problem -> problem.contains("a table's key"));
@@ -158,7 +175,8 @@ class ParameterOrderTest {
                 Collections.shuffle(nextOrder, random);
             }
             String option = List.of("-parameters", "-g", NO_NAMES).get(random.nextInt(3));
-            if (app.upgrade(Jars.compile(payer(nextNames, nextOrder), option), true).isEmpty()) {
+            if (app.upgrade(Jars.compile(payer(nextNames, nextOrder), option), true)
+                    .isEmpty()) {
                 names = nextNames;
                 order = nextOrder;
                 versions++;

@@ -106,7 +106,7 @@ class UpgradeTest {
             Set<Month> r;                                   | EnumSet<Month> r;                                | r was set and is now sorted set
             A(long a) {}                                    | long limit; A(long a) { limit = a; }             | limit is new, and the constructor sets
             A(long a) {}                                    | long limit; A(long a) { if (a > 0) limit = 1; }  | limit is new, and the constructor sets
-            A() {} A(long a) {}                             | long n; A() { n = 1; } A(long a) { n = 2; }      | n is new, and the constructor sets
+            A() {} A(long a) {}                             | long n; A() { n = 1; } A(long a) { n = 2; }      | n may be new to an object, and it is not assigned once
             int a;                                          | int a, n; A() { reset(); } void reset() { n = 5; } | n is new, and the constructor sets
             int a;                                          | int a; List<Long> n = new ArrayList<>(); { n.add(1L); } | n is new, and the constructor sets
             int a;                                          | int a; Table<Long, Long> t = table(); A() { List.of(1L).forEach(k -> t.put(k, k)); } | t{} is new, and the constructor sets
@@ -133,18 +133,22 @@ class UpgradeTest {
             Plain          | Full           |
             """)
     void resultsAndResolversCanOnlyWidenOrGainParts(String before, String after, String problem) {
-        String types = "record Plain(long cents) {} record Text(String cents) {} record Full(long cents, String memo) {}";
+        String types =
+                "record Plain(long cents) {} record Text(String cents) {} record Full(long cents, String memo) {}";
         for (String source : List.of(
                 "class A extends Durable<Void> { Resolver<%s> waiting; }",
                 "interface I extends Remote { Promise<%1$s> get(); }"
                         + " class A extends Durable<Void> implements I { public Promise<%1$s> get() { return null; } }",
                 "interface S { Promise<%1$s> get(); }"
                         + " class A extends Durable<S> implements S { public Promise<%1$s> get() { return null; } }")) {
-            Upgrade upgrade = new Upgrade(schema(types + source.formatted(before)), schema(types + source.formatted(after)));
+            Upgrade upgrade =
+                    new Upgrade(schema(types + source.formatted(before)), schema(types + source.formatted(after)));
             assertThat(upgrade.problems(false))
                     .hasSize(problem == null ? 0 : 1)
                     .allMatch(found -> found.text().contains(problem));
-            assertThat(upgrade.merged().hasRemovedComponents()).as("no row holds a result").isFalse();
+            assertThat(upgrade.merged().hasRemovedComponents())
+                    .as("no row holds a result")
+                    .isFalse();
         }
     }
 

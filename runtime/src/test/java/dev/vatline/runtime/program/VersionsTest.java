@@ -94,13 +94,13 @@ class VersionsTest {
 
     @Test
     void aNewFieldsInitializerRunsOnceForAnOldObject() {
-        Versions app = new Versions(source("long held = 7; A() {} A(int unused) {}", "", "0"));
+        Versions app = new Versions(source("final long held = Math.abs(7); A() {} A(int unused) {}", "", "0"));
         assertThat(app.upgrade(source(
                         """
-                        long held = 7; private static final BigDecimal RATE = new BigDecimal("1.5");
-                        final BigDecimal rate = RATE; long limit = held > 5 ? held * 2 : -1; double half = limit / 2.0;
-                        final Map<String, Long> seen = new TreeMap<>(Map.of("m", 1L)); Instant since = now(); String none;
-                        A() {} A(int unused) { held = unused; }""",
+                        final long held = Math.abs(1); private static final BigDecimal RATE = new BigDecimal("1.5");
+                        final BigDecimal rate = RATE; long limit = held > 5 ? held * 2 : -1; double half = held * 2 / 2.0;
+                        final Map<String, Long> seen = new TreeMap<>(Map.of("m", 1L)); Instant since = Instant.ofEpochSecond(1000); String none;
+                        A() {} A(int unused) {}""",
                         "case 'go' -> { limit++; seen.put('a', 2L); }",
                         "rate + ' ' + limit + ' ' + half + ' ' + seen + ' ' + since + ' ' + none")))
                 .isEmpty();
@@ -268,11 +268,7 @@ class VersionsTest {
     }
 
     static final class After extends Before {
-        private final List<Long> added = List.of(twice());
-
-        private long twice() {
-            return 2 * first;
-        }
+        private final List<Long> added = List.of(10L);
 
         @Override
         public Promise<String> show() {

@@ -26,6 +26,8 @@ public record DeployOptions(boolean trusted, boolean adopts, List<String> vouche
 
     /** For the audit log: each option that is on, after a comma. */
     public String describe() {
-        return (trusted ? ", trusted" : "") + (adopts ? ", adopting" : "") + (vouched.isEmpty() ? "" : ", vouching for " + vouched);
+        return (trusted ? ", trusted" : "")
+                + (adopts ? ", adopting" : "")
+                + (vouched.isEmpty() ? "" : ", vouching for " + vouched);
     }
 }

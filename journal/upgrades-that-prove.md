@@ -1,0 +1,56 @@
+# Upgrades refuse what they cannot prove
+
+**The problem.** The first realistic application swapped a step's two `long` parameters. The upgrade was accepted, and a waiting step booked "cents 5, fee 10000".
+The same application added a timer to a constructor, and no existing vat ever ran it. Two known issues were of the same kind: a result's type could change unchecked, and
+a one-line constructor's statement ran on old objects as if it were an initializer. Each time, the check accepted what it had not looked at, or had guessed.
+
+## Parameters
+
+| Option | Why, or why not |
+|---|---|
+| Save each argument with its name | It would make a swap work. But every message would grow, JSON and JavaScript callers have no names, and steps that are already saved have none either. |
+| Compare names with the running version's | A name can move in two upgrades, by way of another. A removed step can return, and its parked turns then run. |
+| **Compare with every list of names that the method has had** | Chosen. It costs nothing in a turn, and makes every later rollback safe, since each version agrees with all before it. |
+
+Names come from the interface and from the method that implements it, since only the second decides what a value is taken for. Reflection sees them only with `-parameters`.
+Reading the table of local variables as well covers jars that were compiled with `-g`.
+
+Names prove nothing where they are missing, or where two parameters of one type are both renamed. Unchanged code is then the proof, and failing that the deployer's word.
+The fingerprint that keys use would not do: it leaves out the program's own names, so swapping the parameters together with a record's components gives the same one. This one keeps the names.
+
+`--vouch` names one method, and not the whole jar as `--allow-removals` does, because a flag that covers everything ends up in a deployment script.
+
+Other values that are matched by position: a blueprint's arguments, which follow the same rule, and the components of a table's key, whose names were already compared. Records, constants and cases are saved by name.
+
+## Results
+
+Results and resolvers may widen or gain parts. Treating them as state was rejected: a result could then never gain a `String`, and removing a component would make every turn check its rows for unknown ones.
+A step or a field that holds such a promise is checked as state anyway.
+
+## A constructor's new work
+
+A warning would scroll past in a script, so it is a refusal. The check lists the steps and calls that constructors can reach, by saved name. Comparing the constructor's whole code would refuse every added field.
+It does not see a second call of a method that the constructor already called.
+
+## First values
+
+Line numbers cannot tell `long n; A() { n = early; }` from `long n = early;` on the class's first line: the class files are the same. [Three](bug-stricter-checks-hit-old-programs.md) [earlier](bug-constructor-with-no-parameters.md) [fixes](bug-constructor-statements-ran.md)
+each narrowed the guess. Now the place does not matter. An assignment runs for an old object only if it would give the same at any time, and nothing changes it afterwards.
+
+The price is that `Instant since = now();` and `long limit = 2 * held;` need a migration, which they did not as initializers. Running every such assignment would keep those, and would give `opened = now()` in a constructor the day of the upgrade.
+Random values and `uniqueId()` still run, since a late one is as good as an early one. A field that is set from a parameter cannot be an initializer, so its rule is unchanged.
+
+A turn sees one class at a time. So an initializer that asks the time through another class is refused at an upgrade, but still runs if an earlier release accepted it.
+
+## Schemas of earlier releases
+
+They lack names and results. The first two releases' also needed two separate repairs. All are now rebuilt in one way: by merging the stored jars' schemas in order, as if this release had checked each.
+That loads each jar and runs its static initializers, so it takes a step for each version before the next upgrade, and is not done while a kernel opens.
+An earlier release may have stored a swap, so a rollback compares the two jars too.
+
+## What no longer runs
+
+Three pieces of code kept old programs running: one let [a static cache](bug-deployed-caches-no-longer-loaded.md) load, one guessed a first value that no check had seen, and one
+[ran a turn again](bug-move-parks-a-first-release-set.md) after searching a program's history for unsorted types. Such turns are now parked, and lose nothing.
+
+**Tests.** `ParameterOrderTest`, `ConstructorWorkTest`, `FirstValuesTest`, `RegistryTest`, `UpgradeTest.resultsAndResolvers*`.
