@@ -41,6 +41,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Packed pages](packed-pages.md) | Making resident rows a third of their size, and why one saturated kernel is still slower |
 | [File formats](file-formats.md) | Log segments, checkpoints and backups, byte by byte |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
+| [Founding](founding.md) | Why only `vatline init` founds a cluster |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 | [Regions](regions.md) | Letting a commit travel with its packets, previews and loss |
 | [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |

@@ -25,3 +25,5 @@ nothing says when the first start is due.
 
 **Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` and the two after it, and `SparesTest`. `norIsOneThatLosesItsSparesToo` wipes whole machines, and is expected to fail: only an explicit first start could tell them from new ones.
 The simulator's `destroy` still does that, so the other tests and the random runs get no help from spares.
+
+**Later.** [`vatline init`](founding.md) replaced the spares and these tests.

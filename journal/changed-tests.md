@@ -412,3 +412,10 @@ Each was read by a model that did not write it.
 | `FirstValuesTest`, `VersionsTest.aNewFieldsInitializer*`, one row of `UpgradeTest` | Cases that line numbers decided are one list, all refused and parked. Initializers that must run now use only constants and `final` fields | Stricter: [the rule changed](upgrades-that-prove.md#first-values) |
 | `FirstReleaseOrdersTest`, `LibrariesTest.aStaticCacheThatAnEarlier*` | They assert that the vat waits, and goes on after an upgrade | Their exemptions were removed |
 | `SleepingObjectsTest`: three cases of a release's schema | They rebuild it in the new way | The same assertions |
+
+## Founding by command
+
+- `SparesTest`, and the four cases of `ForgottenPastTest` on spares that cannot be written, went with the spares. Its four other cases in which every folder is lost are now in `InitTest`, and wipe whole machines.
+  The map is there made again from other nodes' copies, since no spare is left to make it from.
+- `ForgottenPastTest.aFolderThatMissedAFalseFoundingIsSetAside` asks for its false founding, and `OperationsIT` runs `init`.
+- Two cases of `ForgottenPastTest` were expected to fail, and asked for what no system can do once every copy of a commit is gone. Three now assert [the stated behaviour](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost).

@@ -7,6 +7,7 @@ import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.ExportCommand;
 import dev.vatline.cli.admin.FailuresCommand;
+import dev.vatline.cli.admin.InitCommand;
 import dev.vatline.cli.admin.InspectCommand;
 import dev.vatline.cli.admin.LogsCommand;
 import dev.vatline.cli.admin.NodeCommand;
@@ -67,6 +68,7 @@ public final class Main {
             CallCommand.class,
             EnvCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             StatusCommand.class,
             WhyCommand.class,
             PromisesCommand.class,

@@ -41,6 +41,7 @@ public final class Rehearsal {
             List<NodeProcess> nodes = cluster.nodes().parallelStream()
                     .map(node -> NodeProcess.start(ConfigFile.read(node.configFile())))
                     .toList();
+            inspector.found(PATIENCE, _ -> {});
             inspector.await(PATIENCE, Inspector::troubles);
             pay(cluster);
             Json.line(inspector.health().censuses());

@@ -104,13 +104,38 @@ class OperationsIT {
         for (String name : FOUNDERS) {
             start(name);
         }
+        while (!status.isDone() && !OUTPUT.toString(StandardCharsets.UTF_8).contains("run `vatline init`")) {
+            Thread.sleep(20);
+        }
+        assertThat(status).as("nothing serves unasked").isNotDone();
+        assertThat(init()).contains("Founded the cluster");
         assertThat(status.get()).contains("is healthy: nodes 3, kernels 3");
+        assertThat(folder.resolve("eu-3.log")).content().contains("run `vatline init`");
+        assertThat(operate("init")).contains("already founded");
         Files.writeString(
                 folder.resolve("wrong.toml"),
                 Files.readString(folder.resolve("eu-1.toml")).replace("secrets/eu-1", "secrets/eu-2"));
         assertThat(run("node", "--check", file("wrong.toml")).output).contains("was issued for eu-2");
         assertThat(run("node", file("eu-1.toml")).output).contains("is in use by another node");
         assertThat(attempt("nodes", "drain", "eu-1").output).contains("add a node there first");
+    }
+
+    /** In a process of its own, since another command is waiting in this one. */
+    private String init() throws Exception {
+        Process init = new ProcessBuilder(
+                        System.getProperty("vatline.launcher"),
+                        "init",
+                        "--connect",
+                        addresses.get("eu-2").toString(),
+                        "--authority",
+                        file("secrets/authority.pem"),
+                        "--token-file",
+                        file("admin.token"))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(init.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(init.waitFor()).as(output).isZero();
+        return output;
     }
 
     private void restartCleanly(String name) throws Exception {

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * A local cluster's folder. It is all that there is to know about the cluster, so any process can take it up.
  *
  * <pre>
- * shape  conditions  java.options  authority.pem  authority.key  token  origin  ports/PORT
+ * shape  conditions  java.options  authority.pem  authority.key  token  origin  unfounded  ports/PORT
  * nodes/NAME/{node.toml, web, NAME.pem, NAME.key, pid, node.log, data/}
  * </pre>
  */
@@ -49,6 +49,11 @@ record ClusterFiles(Path folder) {
     /** The setting that names the backup that it was founded from, if it was. */
     Path origin() {
         return folder.resolve("origin");
+    }
+
+    /** It is there from when the folder is set up until the cluster has been founded. */
+    Path unfounded() {
+        return folder.resolve("unfounded");
     }
 
     Path node(String name) {
@@ -97,6 +102,7 @@ record ClusterFiles(Path folder) {
         }
         PrivateFiles.create(tokenFile(), Tokens.generate(new SecureRandom()) + "\n");
         configure(plan, nodes);
+        Files.createFile(unfounded());
         Files.writeString(unfinished, FORMAT + plan.shapeLine() + "\n");
         Files.move(unfinished, folder.resolve("shape"));
     }

@@ -7,6 +7,8 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Asks any cluster, local or not, how it is. */
@@ -40,7 +43,7 @@ public final class Inspector implements AutoCloseable {
 
     /** Throws if no node answers. */
     public Health health() {
-        return switch (ask()) {
+        return switch (ask(new AdminRequest.Status())) {
             case AdminReply.Reports reports -> new Health(reports);
             case AdminReply other -> throw new IllegalStateException(reason(other));
         };
@@ -56,13 +59,44 @@ public final class Inspector implements AutoCloseable {
         long startNanos = System.nanoTime();
         while (true) {
             check.run();
-            AdminReply reply = ask();
+            AdminReply reply = ask(new AdminRequest.Status());
             List<String> complaints = reply instanceof AdminReply.Reports reports
                     ? judge.apply(new Health(reports))
                     : List.of(reason(reply));
             if (complaints.isEmpty() || System.nanoTime() - startNanos >= limit.toNanos()) {
                 return complaints;
             }
+            Tools.sleep(POLL_MILLIS);
+        }
+    }
+
+    /**
+     * Founds the cluster, and waits until it serves. Returns false if it was running already. Throws if it has run before
+     * and its map has no leader now, or if the time is up.
+     *
+     * @param waiting hears again and again what it waits for, and can end the wait by throwing
+     */
+    public boolean found(Duration limit, Consumer<String> waiting) {
+        long startNanos = System.nanoTime();
+        boolean isNew = false;
+        while (true) {
+            // A keeper that restarts before the first election forgets that it was asked.
+            AdminReply verdict = ask(new AdminRequest.Found());
+            isNew |= verdict instanceof AdminReply.Done;
+            AdminReply state = verdict instanceof AdminReply.Unavailable ? verdict : ask(new AdminRequest.Status());
+            Health health = state instanceof AdminReply.Reports reports ? new Health(reports) : null;
+            if (health != null && health.lead(Charter.KEEPERS) != null && (!isNew || health.isServing())) {
+                return isNew;
+            }
+            if (!isNew && verdict instanceof AdminReply.Refused(String reason)) {
+                throw new IllegalStateException(Labels.printable(reason));
+            }
+            String trouble = Labels.printable(
+                    health == null ? reason(state) : health.problems().getFirst());
+            if (System.nanoTime() - startNanos >= limit.toNanos()) {
+                throw new IllegalStateException("after %d s: %s".formatted(limit.toSeconds(), trouble));
+            }
+            waiting.accept(trouble);
             Tools.sleep(POLL_MILLIS);
         }
     }
@@ -86,9 +120,9 @@ public final class Inspector implements AutoCloseable {
         loop.close();
     }
 
-    private AdminReply ask() {
+    private AdminReply ask(AdminRequest request) {
         // The reply never comes if the loop is closed meanwhile.
-        return admin.ask(new AdminRequest.Status(), ASK_PATIENCE)
+        return admin.ask(request, ASK_PATIENCE)
                 .completeOnTimeout(new AdminReply.Unavailable("no node answers"), 1, TimeUnit.MINUTES)
                 .join();
     }

@@ -107,6 +107,7 @@ public final class LocalCluster implements AutoCloseable {
                 Files.delete(node.configFile());
             }
         }
+        Files.delete(files.unfounded());
         Files.writeString(
                 files.origin(),
                 origin.withNewToken(Tokens.digest(files.token())).setting() + "\n");
@@ -197,10 +198,24 @@ public final class LocalCluster implements AutoCloseable {
         files.write(new ConditionsFile(old.nodes(), conditions, old.realLoss()));
     }
 
-    /** Starts every node that is not running, and waits until all serve. Tells of its progress now and then. */
+    /** Starts every node that is not running, founds the cluster if it is new, and waits until all serve. Tells of its progress now and then. */
     public void startAll(Consumer<String> progress) {
+        if (!Files.exists(files.unfounded()) && nodes.stream().noneMatch(node -> Files.exists(node.dataFolder()))) {
+            throw new IllegalStateException(
+                    "the cluster in " + files.folder() + " has run before, and its data folders are gone."
+                            + " Put them back, or begin again with: vatline cluster down --delete");
+        }
         start(nodes.stream().filter(node -> !node.isRunning()).toList(), progress);
-        awaitHealthy(START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+        Duration limit = START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size()));
+        if (Files.exists(files.unfounded())) {
+            inspector().found(limit, _ -> nodes.forEach(LocalNode::requireRunning));
+            try {
+                Files.delete(files.unfounded());
+            } catch (IOException failure) {
+                throw new UncheckedIOException("cannot write in " + files.folder() + ": " + failure, failure);
+            }
+        }
+        awaitHealthy(limit);
     }
 
     /** Starts these nodes, several at a time, and does not wait for the last ones to listen. */

@@ -97,7 +97,9 @@ final class AdminHandler {
             }
             case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
-            case AdminRequest.Amend _, AdminRequest.ListTokens _, AdminRequest.Change _ -> reply.accept(NOT_HERE);
+            case AdminRequest.PermitFounding _ -> permitFounding(reply);
+            case AdminRequest.Found _, AdminRequest.Amend _, AdminRequest.ListTokens _, AdminRequest.Change _ ->
+                reply.accept(NOT_HERE);
         }
     }
 
@@ -179,6 +181,14 @@ final class AdminHandler {
                 reply.accept(NOT_HERE);
             }
         });
+    }
+
+    private void permitFounding(Consumer<AdminReply> reply) {
+        ReplicaHost host = shards.first().replicas.get(Charter.KEEPERS);
+        if (host != null) {
+            host.permitFounding();
+        }
+        reply.accept(host == null ? NOT_HERE : new AdminReply.Done());
     }
 
     private void overrideGate(int group, List<Integer> present, String who, Consumer<AdminReply> reply) {

@@ -21,7 +21,6 @@ import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -80,13 +79,7 @@ public final class Node implements Acceptor {
     private final ClusterTime time;
     private final ClockComparison clocks;
 
-    private Node(
-            Self self,
-            Tuning tuning,
-            NodeEnvironment machine,
-            SparedFiles files,
-            KernelOpener opener,
-            Consumer<Throwable> bugs) {
+    private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
         firstLoop = machine.loops().getFirst();
@@ -102,13 +95,8 @@ public final class Node implements Acceptor {
                 seeds.split(),
                 opener.culprits(),
                 this::takeFromControl);
-        pasts = new KernelPasts(firstLoop, files, self.map().kernels().size());
-        // Several keepers wait at the gate instead, where an empty one can refill from the others.
-        if (pasts.isUnwitnessed()
-                && self.charter().keepers().replicas().equals(List.of(self.id()))
-                && machine.storage().groups().isEmpty()) {
-            throw new IllegalStateException(self.name() + " does not start: " + KernelPasts.UNWITNESSED);
-        }
+        pasts = new KernelPasts(
+                firstLoop, machine.storage(), self.map().kernels().size());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
         var options = new PeerRouter.Options(
                 tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());
@@ -119,9 +107,9 @@ public final class Node implements Acceptor {
 
         load = new LoadMonitor(machine, shards, tuning.balances());
         PeerRouter peers = shards.first().peers;
-        map = new MapSync(firstLoop, self, files, pasts, peers, tuning.checkInMillis(), new FromMap());
+        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
-        adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
+        adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
         adminHandler = new AdminHandler(self, shards, adminRouter, overrides, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
@@ -147,9 +135,8 @@ public final class Node implements Acceptor {
             NodeEnvironment machine,
             Function<Topology, KernelOpener> opener,
             Consumer<Throwable> bugs) {
-        var files = new SparedFiles(machine.storage(), machine.spares(), RestoreMarks.isMarked(machine.storage()));
-        Self self = new Self(name, MapSync.load(files, founding));
-        Node node = new Node(self, tuning, machine, files, opener.apply(self), bugs);
+        Self self = new Self(name, MapSync.load(machine.storage(), founding));
+        Node node = new Node(self, tuning, machine, opener.apply(self), bugs);
         node.shards.tell(NodeLoop::start);
         node.firstLoop.execute(node.map::start);
         node.firstLoop.execute(() -> {
@@ -195,6 +182,16 @@ public final class Node implements Acceptor {
         return self.charter();
     }
 
+    /** Whether its own records show that the cluster has run. Any thread may ask. */
+    public boolean hasPast() {
+        return pasts.hasAnyBegun() || self.charter().version() > 1;
+    }
+
+    /** Does this node's part of {@code vatline init}, for a caller that has just made every founder's empty folder. */
+    public void permitFounding() {
+        firstLoop.execute(() -> adminHandler.answer(new AdminRequest.PermitFounding(), _ -> {}));
+    }
+
     /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
     public @Nullable Token token(String secret) {
         return self.token(Tokens.digest(secret));
@@ -208,7 +205,7 @@ public final class Node implements Acceptor {
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
-                (shard, done) -> done.accept(shard.report(time, machine.usage().get())),
+                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 

@@ -2,7 +2,6 @@ package dev.vatline.node;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Storage;
-import dev.vatline.node.file.Spares;
 import dev.vatline.node.load.Cpu;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Dialer;
@@ -22,7 +21,6 @@ public record NodeEnvironment(
         Loop control,
         Dialer dialer,
         Storage storage,
-        Spares spares,
         LogTuning logTuning,
         long seed,
         Supplier<Usage> usage,

@@ -178,7 +178,7 @@ final class NodeLoop implements PeerRouter.Listener {
         }
     }
 
-    NodeReport report(ClusterTime time, Usage usage) {
+    NodeReport report(ClusterTime time, Usage usage, boolean hasPast) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
@@ -192,6 +192,7 @@ final class NodeLoop implements PeerRouter.Listener {
         return new NodeReport(
                 self.id(),
                 self.savedVersion(),
+                hasPast,
                 clients.attached(),
                 peers.channels().connections(),
                 peers.channels().packetsSent(),

@@ -5,10 +5,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
-import dev.vatline.node.file.SpareFolder;
-import dev.vatline.node.file.Spares;
 import dev.vatline.node.load.Cpu;
-import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
@@ -67,17 +64,12 @@ public final class NodeProcess implements AutoCloseable {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         Charter founding = config.founding();
-        Spares spares = new SpareFolder(config.spares(), founding.fingerprint());
-        if (folder.storage().groups().isEmpty()) {
-            warnOfEmptyFolder(config, spares);
-        }
         int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
         NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
                 network,
                 folder.storage(),
-                spares,
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
                 () -> Usage.ofThisProcess(
@@ -134,6 +126,14 @@ public final class NodeProcess implements AutoCloseable {
                     founding.map().cluster(),
                     config.listen(),
                     config.data());
+            if (!process.node.hasPast()
+                    && config.origin() == null
+                    && founding.map().named(config.name()) != null) {
+                LOG.warn(
+                        "{} has no data. If the cluster is new, run `vatline init` once all its founders have started."
+                                + " If not, is the volume mounted? This node refills from the others if it can",
+                        config.data());
+            }
             return process;
         } catch (RuntimeException e) {
             folder.close();
@@ -181,20 +181,6 @@ public final class NodeProcess implements AutoCloseable {
         loops.forEach(NettyLoop::close);
         if (exporter != null) {
             exporter.close();
-        }
-    }
-
-    private static void warnOfEmptyFolder(NodeConfig config, Spares spares) {
-        if (KernelPasts.hasSpare(spares)) {
-            LOG.warn(
-                    "{} has no data, though this node has run before. Is its volume mounted? It refills from other nodes if it can."
-                            + " To found a NEW, EMPTY cluster instead, delete {} too, on every node",
-                    config.data(),
-                    config.spares());
-        } else {
-            LOG.warn(
-                    "{} has no data: this node is new, or has lost its disk. If every node is so, they found a NEW, EMPTY cluster",
-                    config.data());
         }
     }
 

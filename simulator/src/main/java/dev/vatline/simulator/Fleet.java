@@ -62,6 +62,9 @@ final class Fleet {
                 plan.backup == null ? null : plan.backup.manifest().origin().inAttempt(plan.seed));
         starter = new NodeStarter(plan, charter, engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
+        if (plan.backup == null) {
+            charter.keepers().replicas().forEach(keeper -> nodes.get(keeper).permitFounding());
+        }
     }
 
     SimulatedNode addNode(String name, String region) {

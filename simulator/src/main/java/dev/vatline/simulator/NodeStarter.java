@@ -4,7 +4,6 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Node;
 import dev.vatline.node.NodeEnvironment;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.file.Spares;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
@@ -67,7 +66,7 @@ final class NodeStarter {
         }
     }
 
-    Node start(Host host, SimulatedProcess process, SimulatedDisk disk, Spares spares) {
+    Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
         process.on(host.processor());
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
@@ -76,7 +75,6 @@ final class NodeStarter {
                 process.newLoop(),
                 host,
                 disk.storage(),
-                spares,
                 plan.logTuning.apply(host.name()),
                 engine.newRandom().nextLong(),
                 () -> Usage.NONE,

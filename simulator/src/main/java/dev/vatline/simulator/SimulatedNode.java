@@ -22,7 +22,6 @@ public final class SimulatedNode {
     private final NodeStarter starter;
     private final Trace trace;
     private final SimulatedDisk disk;
-    private MemorySpares spares = new MemorySpares();
     private SimulatedProcess process;
     private @Nullable Node node;
     private long clockErrorMillis;
@@ -134,23 +133,11 @@ public final class SimulatedNode {
         }
     }
 
-    /** Loses power and everything on its disks. */
+    /** Loses power and everything on its disk. */
     public void destroy() {
-        loseDataFolder();
-        spares = new MemorySpares();
-    }
-
-    /** Loses power and its data folder, as when a volume is not mounted. What it keeps outside that stays. */
-    public void loseDataFolder() {
         losePower();
         note("loses its disk");
         disk.erase();
-    }
-
-    /** Lasts until it is destroyed or gets an old disk. */
-    public void failSpares(boolean isFailing) {
-        note(isFailing ? "cannot write its spares" : "can write its spares again");
-        spares.setReadOnly(isFailing);
     }
 
     public SimulatedDisk.Image saveDisk() {
@@ -158,12 +145,11 @@ public final class SimulatedNode {
         return disk.copy();
     }
 
-    /** Loses power, and gets an earlier copy of its disk. As with a snapshot of the machine, nothing newer is left. */
+    /** Loses power, and gets an earlier copy of its disk. */
     public void restoreDisk(SimulatedDisk.Image image) {
         losePower();
         note("gets an old disk");
         disk.restore(image);
-        spares = new MemorySpares();
     }
 
     /** Loses power, and has one of its files damaged. */
@@ -226,6 +212,10 @@ public final class SimulatedNode {
         return name();
     }
 
+    void permitFounding() {
+        Objects.requireNonNull(node, "the node is down").permitFounding();
+    }
+
     void heal() {
         disk.cancelCrash();
         disk.setFull(false);
@@ -279,7 +269,7 @@ public final class SimulatedNode {
     private void boot() {
         SimulatedProcess own = process;
         own.run(() -> {
-            node = starter.start(host, own, disk, spares);
+            node = starter.start(host, own, disk);
             node.whenDisplaced(_ -> own.newLoop().execute(this::exitAsDisplaced));
         });
     }

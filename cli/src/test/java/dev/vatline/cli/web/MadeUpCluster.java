@@ -82,6 +82,7 @@ final class MadeUpCluster {
         return new NodeReport(
                 id,
                 1,
+                true,
                 3,
                 40,
                 900 * seconds,

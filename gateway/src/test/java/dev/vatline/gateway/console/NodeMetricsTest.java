@@ -72,7 +72,7 @@ class NodeMetricsTest {
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
         NodeMetrics.write(
-                new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, List.of(), vitals, clock, Activity.NONE),
+                new NodeReport(0, 1, true, 0, 0, 0, List.of(), backlogs, List.of(), vitals, clock, Activity.NONE),
                 mayName,
                 out);
         return out.toString();

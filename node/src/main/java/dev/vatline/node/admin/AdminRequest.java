@@ -59,6 +59,12 @@ public sealed interface AdminRequest {
         }
     }
 
+    /** Founds the cluster, if every founder answers and has no past. It is done once the keepers may hold their first election. */
+    record Found() implements AdminRequest {}
+
+    /** One keeper's part of a {@link Found}. Only a node can send this. */
+    record PermitFounding() implements AdminRequest {}
+
     record Amend(Amendment amendment) implements AdminRequest {}
 
     /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
@@ -139,6 +145,8 @@ public sealed interface AdminRequest {
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
             case Propose(long version, Amendment amendment) ->
                 amendment.write(out.tag(16).number(version));
+            case Found _ -> out.tag(20);
+            case PermitFounding _ -> out.tag(21);
             case ListTraces _ -> out.tag(64);
             case ReadTrace read -> Records.write(read, out.tag(65));
             case OutlineTraces outline -> Records.write(outline, out.tag(69));
@@ -177,6 +185,8 @@ public sealed interface AdminRequest {
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();
                 case 16 -> new Propose(in.number(), Amendment.read(in));
+                case 20 -> new Found();
+                case 21 -> new PermitFounding();
                 case 48 -> Records.read(Copy.class, in);
                 case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);

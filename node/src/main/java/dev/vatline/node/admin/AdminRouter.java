@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,15 +56,17 @@ public final class AdminRouter {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
+    private final BooleanSupplier hasPast;
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private long lastQuestion;
     private int rounds;
 
     /** Questions are numbered from {@code seed}, so that an answer to an earlier process is not taken for one. */
-    public AdminRouter(Loop loop, Self self, Channels channels, long seed) {
+    public AdminRouter(Loop loop, Self self, Channels channels, BooleanSupplier hasPast, long seed) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
+        this.hasPast = hasPast;
         lastQuestion = seed >>> 16;
     }
 
@@ -86,14 +89,15 @@ public final class AdminRouter {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
-            case AdminRequest.OverrideGate order -> override(order.group(), who, reply);
+            case AdminRequest.OverrideGate order -> overrideIfFounded(order.group(), who, reply);
+            case AdminRequest.Found _ -> found(reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
                 askGroup(
                         new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment)),
                         Charter.KEEPERS,
                         reply);
-            case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _ ->
+            case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _, AdminRequest.PermitFounding _ ->
                 reply.accept(new AdminReply.Refused("only a node can propose"));
             case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
@@ -151,6 +155,39 @@ public final class AdminRouter {
                 finish(entry.getKey(), null);
             }
         }
+    }
+
+    private void found(Consumer<AdminReply> reply) {
+        if (self.charter().restoredKernels() > 0) {
+            reply.accept(new AdminReply.Refused(
+                    "the configuration names a backup, so only `vatline restore` founds this cluster"));
+            return;
+        }
+        checkFounders(founders -> founders.objection()
+                .ifPresentOrElse(reply, () -> askGroup(new AdminRequest.PermitFounding(), Charter.KEEPERS, reply)));
+    }
+
+    private void checkFounders(Consumer<FoundingCheck> then) {
+        ask(
+                new AdminRequest.Status(),
+                everyone(),
+                this::reports,
+                status -> then.accept(new FoundingCheck((AdminReply.Reports) status)));
+    }
+
+    /** Where no node has anything to go on from, an override would be a second way to found a cluster. */
+    private void overrideIfFounded(int group, String who, Consumer<AdminReply> reply) {
+        if (hasPast.getAsBoolean()) {
+            override(group, who, reply);
+            return;
+        }
+        checkFounders(founders -> {
+            if (founders.areAllEmpty()) {
+                reply.accept(new AdminReply.Refused(FoundingCheck.UNFOUNDED));
+            } else {
+                override(group, who, reply);
+            }
+        });
     }
 
     private void override(int group, String who, Consumer<AdminReply> reply) {

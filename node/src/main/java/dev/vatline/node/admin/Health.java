@@ -82,6 +82,11 @@ public final class Health {
         return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
     }
 
+    /** Whether every node that answered is empty. */
+    public boolean isUnfounded() {
+        return new FoundingCheck(reports).areAllEmpty();
+    }
+
     /** Whether so few nodes answered that the others may be serving, out of the reach of the one that asked. */
     public boolean mayBeCutOff() {
         long members = map.nodes().stream()
@@ -144,6 +149,10 @@ public final class Health {
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
         addSilentNodes(problems);
+        if (isUnfounded()) {
+            problems.addFirst(FoundingCheck.UNFOUNDED);
+            return problems;
+        }
         addLeaderlessGroups(problems);
         addStalledLinks(problems);
         if (!map.unrepaired().isEmpty()) {
@@ -202,8 +211,7 @@ public final class Health {
                 .map(seat -> String.valueOf(seat.kernel()))
                 .toList();
         if (!exposed.isEmpty()) {
-            consequences.add("one more loss stops these kernels: "
-                    + (exposed.size() > MOST_NAMED ? firstOf(exposed.stream()) : String.join(", ", exposed)));
+            consequences.add("one more loss stops these kernels: " + someOf(exposed));
         }
         return consequences;
     }
@@ -308,10 +316,12 @@ public final class Health {
         }
         if (!stalled.isEmpty()) {
             problems.add("calls have not got through for %d seconds or more: %s"
-                    .formatted(
-                            NodeReport.StalledLink.SECONDS,
-                            stalled.size() > MOST_NAMED ? firstOf(stalled.stream()) : String.join(", ", stalled)));
+                    .formatted(NodeReport.StalledLink.SECONDS, someOf(stalled)));
         }
+    }
+
+    static String someOf(List<String> all) {
+        return all.size() > MOST_NAMED ? firstOf(all.stream()) : String.join(", ", all);
     }
 
     private static String firstOf(Stream<?> many) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /**
  * What one node says of itself.
  *
+ * @param hasPast whether its own records show that the cluster has run
  * @param connections to other nodes
  * @param packetsSent to other nodes, since it started
  * @param backlogs for each kernel that it leads, the few sources with the most under way
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 public record NodeReport(
         int node,
         long mapVersion,
+        boolean hasPast,
         int clients,
         int connections,
         long packetsSent,
@@ -37,6 +39,7 @@ public record NodeReport(
         return new NodeReport(
                 node,
                 mapVersion,
+                hasPast,
                 clients + other.clients,
                 connections + other.connections,
                 packetsSent + other.packetsSent,
@@ -50,7 +53,12 @@ public record NodeReport(
     }
 
     void write(Encoder out) {
-        out.number(node).number(mapVersion).number(clients).number(connections).number(packetsSent);
+        out.number(node)
+                .number(mapVersion)
+                .flag(hasPast)
+                .number(clients)
+                .number(connections)
+                .number(packetsSent);
         out.list(replicas, ReplicaReport::write).list(backlogs, (backlog, to) -> {
             to.text(backlog.source()).number(backlog.kernel() + 1L).number(backlog.undeliveredBytes());
             to.flag(backlog.isPaced()).flag(backlog.isCut());
@@ -65,6 +73,7 @@ public record NodeReport(
         return new NodeReport(
                 in.count(),
                 in.number(),
+                in.flag(),
                 in.count(),
                 in.count(),
                 in.number(),

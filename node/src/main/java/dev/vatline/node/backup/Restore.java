@@ -80,7 +80,7 @@ public record Restore(Path folder, Manifest manifest) {
         }
     }
 
-    /** Writes a founder's replicas. The salt is a random number. */
+    /** Writes a founder's replicas, the map's too, so that the cluster needs no {@code init}. The salt is a random number. */
     public void fill(Storage storage, Charter founding, String node, long salt, LongConsumer bytesRead) {
         if (!storage.groups().isEmpty()) {
             throw new BackupException("the data folder of " + node + " is not empty");
@@ -91,6 +91,13 @@ public record Restore(Path folder, Manifest manifest) {
                 seed.add(Restored.row(manifest.started().toEpochMilli()));
                 read(kernel, seed::add, bytesRead);
                 seed.finish(founding.firstMembers(kernel), salt);
+            }
+        }
+        List<Integer> keepers = founding.firstMembers(Charter.KEEPERS);
+        if (keepers.stream()
+                .anyMatch(keeper -> founding.map().node(keeper).name().equals(node))) {
+            try (Seed seed = new Seed(storage, Charter.KEEPERS)) {
+                seed.finish(keepers, salt);
             }
         }
     }

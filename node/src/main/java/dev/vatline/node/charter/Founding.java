@@ -21,8 +21,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out a cluster's first charter. Every founder does this alone from the same configuration, so a new cluster
- * needs no ceremony and no node that must start first.
+ * Works out a cluster's first charter. Every founder does this alone from the same configuration, so no node
+ * must start first.
  */
 public final class Founding {
     /** The name of the first token. */

@@ -11,7 +11,6 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
-import dev.vatline.node.file.SpareFolder;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -80,7 +79,6 @@ public final class ConfigFile {
                 region,
                 listen,
                 top.path("data"),
-                spares(file, name),
                 top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
                 // Class-path jars are not checked, so they can do what a deployed program may not. No gain in speed was
                 // found: a simple turn takes 1.5 µs against 1.4. Off, since they are trusted with the whole node. Name
@@ -97,14 +95,6 @@ public final class ConfigFile {
                 origin(cluster(top)),
                 tuning(top),
                 tuningSection(top).millis("collect_cycles", Duration.ofHours(1).toMillis(), 1000));
-    }
-
-    private static Path spares(Path file, String node) {
-        String above = System.getenv(SpareFolder.VARIABLE);
-        String name = node + ".spares";
-        return (above == null || above.isEmpty() ? file.resolveSibling(name) : Path.of(above, name))
-                .toAbsolutePath()
-                .normalize();
     }
 
     private static TomlParseResult parse(Path file) {

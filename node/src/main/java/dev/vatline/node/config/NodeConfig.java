@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's configuration file, checked. Every path is absolute.
  *
- * @param spares a folder for what shows that the node has run, should {@code data} be empty
  * @param programs jars of programs to have built in, beside those that are deployed
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
@@ -26,7 +25,6 @@ public record NodeConfig(
         String region,
         Address listen,
         Path data,
-        Path spares,
         int threads,
         List<Path> programs,
         @Nullable Path conditions,

@@ -12,24 +12,20 @@ public final class SavedFile {
     private static final long RETRY_NANOS = 3_000_000_000L;
 
     private final Loop loop;
-    private final SparedFiles files;
+    private final Storage storage;
     private final String name;
     private byte @Nullable [] unsaved;
     private boolean isSaving;
 
     public SavedFile(Loop loop, Storage storage, String name) {
-        this(loop, new SparedFiles(storage, Spares.NONE, false), name);
-    }
-
-    public SavedFile(Loop loop, SparedFiles files, String name) {
         this.loop = loop;
-        this.files = files;
+        this.storage = storage;
         this.name = name;
     }
 
     /** Null if it is absent or damaged. Blocks. */
     public byte @Nullable [] load() {
-        return files.load(name);
+        return storage.load(name);
     }
 
     /** Any thread may call this. */
@@ -47,7 +43,7 @@ public final class SavedFile {
         }
         isSaving = true;
         unsaved = null;
-        loop.offload(() -> files.save(name, contents), failure -> {
+        loop.offload(() -> storage.save(name, contents), failure -> {
             isSaving = false;
             if (failure == null) {
                 write();

@@ -1,9 +1,7 @@
 package dev.vatline.node.map;
 
+import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
-import dev.vatline.node.file.SpareFolder;
-import dev.vatline.node.file.SparedFiles;
-import dev.vatline.node.file.Spares;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
 import java.util.BitSet;
@@ -23,18 +21,9 @@ public final class KernelPasts {
     /** How long the first leaders of a process wait for the keepers, before they serve without their word. */
     private static final long PATIENCE_MILLIS = 1_500;
 
-    /** Why a node that is {@linkplain #isUnwitnessed unwitnessed} founds no cluster. */
-    public static final String UNWITNESSED =
-            "its data folder is empty and it cannot write its spares, so it cannot tell a"
-                    + " first start from a volume that is not mounted. If the cluster has run before, put its real folders back. If"
-                    + " it is new, set " + SpareFolder.VARIABLE
-                    + " to a lasting folder that the node may write to, and start it again";
-
     private static final String FILE = "begun";
 
     private final SavedFile file;
-    private final boolean isFolderLost;
-    private final boolean isUnwitnessed;
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
@@ -48,33 +37,20 @@ public final class KernelPasts {
      *
      * @param kernels how many this node's map has. Earlier releases kept no record, so in a folder of theirs all count as begun.
      */
-    public KernelPasts(Loop loop, SparedFiles files, int kernels) {
-        file = new SavedFile(loop, files, FILE);
-        byte[] own = file.load();
-        byte[] saved = own == null ? files.spare(FILE) : own;
-        isFolderLost = own == null && saved != null;
+    public KernelPasts(Loop loop, Storage storage, int kernels) {
+        file = new SavedFile(loop, storage, FILE);
+        byte[] saved = file.load();
         BitSet known = saved == null ? new BitSet() : BitSet.valueOf(saved);
-        if (saved == null && files.storage().hasRunInOldFormat()) {
+        if (saved == null && storage.hasRunInOldFormat()) {
             known.set(0, kernels);
             file.save(known.toByteArray());
         }
-        isUnwitnessed = saved == null && known.isEmpty() && files.mayHaveMissedSpares();
         begun = known;
     }
 
-    /** Whether these spares show that a cluster has begun. Blocks. */
-    public static boolean hasSpare(Spares spares) {
-        return spares.load(FILE) != null;
-    }
-
-    /** Whether only this node's spares showed that its cluster had begun. */
-    public boolean isFolderLost() {
-        return isFolderLost;
-    }
-
-    /** Whether nothing shows that its cluster had begun, but no spare could have been kept to show it. */
-    public boolean isUnwitnessed() {
-        return isUnwitnessed;
+    /** Whether any kernel is known to have begun. */
+    public boolean hasAnyBegun() {
+        return !begun.isEmpty();
     }
 
     public boolean hasBegun(int kernel) {
@@ -133,6 +109,14 @@ public final class KernelPasts {
         echoes = progress.stream()
                 .filter(each -> each.kind() == Progress.Kind.ECHOED)
                 .toList();
+        boolean hasMore = learn(kernels);
+        boolean isFirst = isProven && !isHeard;
+        isHeard |= isProven;
+        return hasMore || isFirst;
+    }
+
+    /** Takes a bit for each kernel that has begun, on the first loop. Returns whether any was news. */
+    boolean learn(byte[] kernels) {
         BitSet all = BitSet.valueOf(kernels);
         all.or(begun);
         boolean hasMore = !all.equals(begun);
@@ -140,8 +124,6 @@ public final class KernelPasts {
             begun = all;
             file.save(all.toByteArray());
         }
-        boolean isFirst = isProven && !isHeard;
-        isHeard |= isProven;
-        return hasMore || isFirst;
+        return hasMore;
     }
 }

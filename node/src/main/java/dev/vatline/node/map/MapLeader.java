@@ -93,6 +93,8 @@ public final class MapLeader {
         Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
         if (saved == null) {
+            // With the first commit, so that the cluster keeps the charter that it was founded with.
+            leadership.rows().put(ROW, committed.encode());
             committed.changes().forEach(auditLog::add);
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);

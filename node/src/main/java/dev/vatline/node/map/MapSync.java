@@ -1,10 +1,10 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
-import dev.vatline.node.file.SparedFiles;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -69,7 +69,7 @@ public final class MapSync implements MapLeader.Outlet {
     private final Witnesses witnesses = new Witnesses();
     private final Loop loop;
     private final Self self;
-    private final SparedFiles files;
+    private final Storage storage;
     private final Channels channels;
     private final Routes routes;
     private final long checkInMillis;
@@ -93,20 +93,20 @@ public final class MapSync implements MapLeader.Outlet {
     public MapSync(
             Loop loop,
             Self self,
-            SparedFiles files,
+            Storage storage,
             KernelPasts pasts,
             PeerRouter peers,
             long checkInMillis,
             Listener listener) {
         this.loop = loop;
         this.self = self;
-        this.files = files;
+        this.storage = storage;
         this.pasts = pasts;
         this.checkInMillis = checkInMillis;
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
-        hasFile = files.storage().load(CHARTER_FILE) != null;
+        hasFile = storage.load(CHARTER_FILE) != null;
         self.setKnowsTokens(hasFile);
     }
 
@@ -115,10 +115,9 @@ public final class MapSync implements MapLeader.Outlet {
         return witnesses.allowFounding(charter, group);
     }
 
-    /** The saved charter, or its spare if none is saved or its file is damaged, or else the first one. */
-    public static Charter load(SparedFiles files, Charter founding) {
-        byte[] own = files.load(CHARTER_FILE);
-        byte[] saved = own == null ? files.spare(CHARTER_FILE) : own;
+    /** The saved charter, or the first one if none is saved or its file is damaged. */
+    public static Charter load(Storage storage, Charter founding) {
+        byte[] saved = storage.load(CHARTER_FILE);
         return saved == null ? founding : Migrations.readCharter(saved);
     }
 
@@ -126,6 +125,7 @@ public final class MapSync implements MapLeader.Outlet {
         if (self.id() == ClusterMap.NOBODY && !self.wasRemoved()) {
             LOG.info("{} is not in the cluster's map yet. It waits for `vatline nodes add`", self.name());
         }
+        trustAgreedTokens();
         loop.schedule(Math.max(0, self.id()) * STAGGER_MILLIS * 1_000_000, this::tick);
     }
 
@@ -163,6 +163,8 @@ public final class MapSync implements MapLeader.Outlet {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
                     keeper.reported(sender.node(), checkIn);
+                } else if (pasts.learn(checkIn.begun())) {
+                    listener.charterChanged();
                 }
                 count(sender, keeper);
                 if (keeper != null && checkIn.needsProof()) {
@@ -202,6 +204,7 @@ public final class MapSync implements MapLeader.Outlet {
     /** Another node has given the version of its charter. */
     public void peerHas(long version) {
         if (witnesses.peerHas(version)) {
+            trustAgreedTokens();
             listener.charterChanged();
         }
     }
@@ -221,10 +224,12 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            routes.send(
-                    Charter.KEEPERS,
-                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load),
-                    true);
+            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load);
+            List<Integer> keepers = self.charter().keepers().replicas();
+            // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
+            if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {
+                channels.send(keepers.getFirst(), Lane.LINKS, report, true);
+            }
         }
     }
 
@@ -320,14 +325,21 @@ public final class MapSync implements MapLeader.Outlet {
         }
     }
 
-    /** A cluster whose map has never had a leader must still let its operator in, to see why. */
     private void countAgreement(int node, long version) {
-        List<Integer> keepers = self.charter().keepers().replicas();
-        if (!self.knowsTokens() && version == self.charter().version() && keepers.contains(node)) {
+        if (!self.knowsTokens()
+                && version == self.charter().version()
+                && self.charter().keepers().replicas().contains(node)) {
             agreeingKeepers.add(node);
-            if (2 * (agreeingKeepers.size() + (keepers.contains(self.id()) ? 1 : 0)) > keepers.size()) {
-                self.setKnowsTokens(true);
-            }
+            trustAgreedTokens();
+        }
+    }
+
+    /** A cluster whose map has never had a leader must let its operator in, to found it. A lone keeper first hears a peer. */
+    private void trustAgreedTokens() {
+        List<Integer> keepers = self.charter().keepers().replicas();
+        int agreeing = agreeingKeepers.size() + (keepers.contains(self.id()) ? 1 : 0);
+        if (2 * agreeing > keepers.size() && mayFound(self.charter(), Charter.KEEPERS)) {
+            self.setKnowsTokens(true);
         }
     }
 
@@ -378,7 +390,7 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         isSaving = true;
-        loop.offload(() -> files.save(CHARTER_FILE, charter.encode()), failure -> {
+        loop.offload(() -> storage.save(CHARTER_FILE, charter.encode()), failure -> {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {
@@ -401,7 +413,7 @@ public final class MapSync implements MapLeader.Outlet {
         }
         sweptVersion = latestVersion;
         List<Integer> groups = new ArrayList<>();
-        loop.offload(() -> groups.addAll(files.storage().groups()), failure -> {
+        loop.offload(() -> groups.addAll(storage.groups()), failure -> {
             warnIfFailed("list the replicas", failure);
             groups.forEach(listener::discard);
         });

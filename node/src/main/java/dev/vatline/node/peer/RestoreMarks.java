@@ -38,11 +38,6 @@ public final class RestoreMarks {
         storage.save(OWN_FILE, new Encoder().number(random | 1).finish());
     }
 
-    /** Whether a restore filled this folder. Blocks. */
-    public static boolean isMarked(Storage storage) {
-        return storage.load(OWN_FILE) != null;
-    }
-
     long own() {
         return own;
     }

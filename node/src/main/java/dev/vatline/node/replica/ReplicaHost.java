@@ -16,7 +16,6 @@ import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.node.migration.GroupMigrator;
@@ -95,6 +94,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private long resignedTerm = -1;
     private String problem = "";
     private boolean isMapRecent;
+
+    /** Only an operator knows a new cluster from one whose folders are missing, so this is never saved, and is used once. */
+    private boolean isFoundingPermitted;
+
     private boolean isClosed;
 
     public ReplicaHost(
@@ -161,17 +164,27 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         checkHistory();
     }
 
-    /** A replica with no term has not passed the gate, and must not pass it empty if its kernel has begun before. */
-    private void forbidSecondFounding() {
-        replica.setMayFound(isMapRecent && (replica.term() > 0 || !mayHaveBegun()));
+    /** Lets this replica of the map pass the gate though all of them are empty. */
+    public void permitFounding() {
+        isFoundingPermitted = replica.leader() == Replica.NOBODY;
+        forbidSecondFounding();
     }
 
-    /** The map can be made again, but the folders of several keepers could then come back one at a time, to another history. */
-    private boolean mayHaveBegun() {
-        return group == Charter.KEEPERS
-                ? (leaders.pasts().isFolderLost() || leaders.pasts().isUnwitnessed())
-                        && node.charter().keepers().replicas().size() > 1
-                : leaders.pasts().hasBegun(group);
+    /** A replica with no term has not passed the gate, and must not pass it empty if its group may have begun before. */
+    private void forbidSecondFounding() {
+        replica.setMayFound(isMapRecent && (replica.term() > 0 || !mustNotStartEmpty()));
+    }
+
+    /** The keepers know whether a kernel is new, and only an operator knows whether the cluster is. */
+    private boolean mustNotStartEmpty() {
+        if (group != Charter.KEEPERS) {
+            return leaders.pasts().hasBegun(group);
+        }
+        // The only keeper has nobody to refill from, so it makes the map of a cluster that exists from the nodes'
+        // copies.
+        boolean isRemade = node.charter().keepers().replicas().size() == 1
+                && leaders.pasts().hasAnyBegun();
+        return !isFoundingPermitted && !isRemade;
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -329,13 +342,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         boolean isEmptied = status.role() == ReplicaStatus.Role.WAITING
                 && status.term() == 0
                 && status.awaited().isEmpty()
-                && mayHaveBegun();
-        if (isEmptied && group == Charter.KEEPERS && leaders.pasts().isUnwitnessed()) {
-            return KernelPasts.UNWITNESSED + ". If the real folders are gone, an override makes the map again.";
-        }
+                && mustNotStartEmpty();
         if (isEmptied && group == Charter.KEEPERS) {
-            return "the cluster had begun, and the folders of the map's replicas are empty. Put the real ones back, or mount their"
-                    + " volumes, and restart their nodes. If they are gone, an override makes the map again from the nodes' copies.";
+            return "the folders of the map's replicas are empty. If the cluster is new, run `vatline init`. If not, put the real"
+                    + " ones back, or mount their volumes, and restart their nodes. If they are gone, an override makes the map"
+                    + " again from the nodes' copies. If this node is cut off, the map may have moved away.";
         }
         return isEmptied ? "the kernel had begun, and has lost history: " + status.problem() : status.problem();
     }
@@ -499,6 +510,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void leaderChanged(int leader, int newTerm) {
+        isFoundingPermitted &= leader == Replica.NOBODY;
         reportFilled();
         placeWaitingClients();
     }

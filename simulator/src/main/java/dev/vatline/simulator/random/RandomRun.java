@@ -20,6 +20,7 @@ import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -44,6 +45,7 @@ public final class RandomRun {
     private static final Duration LONGEST_TIMER = Duration.ofSeconds(70);
 
     private static final int MOST_ROUNDS = 60;
+    private static final Duration UNMOUNTED_FOR = Duration.ofSeconds(5);
 
     /** Clocks agree within a second, and a reading of one can take three. */
     private static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
@@ -135,11 +137,28 @@ public final class RandomRun {
         recorder.bugs.setActive(false);
         world.heal();
         areFaultsOn = false;
+        if (setting.hasUnmountedStart()) {
+            startUnmounted(world);
+        }
         operator.finish();
         world.await(takeover);
         world.run(Duration.ofMillis(1));
         outsiders.forEach(Outsider::awaitSession);
         return judge(world, outsiders);
+    }
+
+    /** Every node starts on an empty folder, and then gets its own back. */
+    private static void startUnmounted(World world) {
+        world.losePower();
+        List<SimulatedNode> nodes = List.copyOf(world.nodes());
+        var disks = nodes.stream().map(SimulatedNode::saveDisk).toList().iterator();
+        nodes.forEach(SimulatedNode::destroy);
+        world.heal();
+        if (world.runUntil(() -> nodes.stream().anyMatch(node -> !node.drivers().isEmpty()), UNMOUNTED_FOR)) {
+            throw world.failure("nodes on empty folders founded the cluster again");
+        }
+        nodes.forEach(node -> node.restoreDisk(disks.next()));
+        world.heal();
     }
 
     /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */

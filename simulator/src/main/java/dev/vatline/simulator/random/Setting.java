@@ -174,6 +174,11 @@ public record Setting(
         return seed % 9 == 4 && replicas == 3 && !chores.contains(Chore.ABANDON);
     }
 
+    /** Whether the faults end with a blackout, after which no node's volume is mounted at first. */
+    boolean hasUnmountedStart() {
+        return faults.contains(Fault.BLACKOUT) && seed % 7 == 3;
+    }
+
     boolean hasFiniteProcessors() {
         return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
     }

@@ -8,7 +8,6 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
 class ForgottenPastTest {
@@ -73,7 +71,7 @@ class ForgottenPastTest {
         world.run(A_WHILE);
         Map<SimulatedNode, Image> real = saveDisks(others);
         if (isEmpty) {
-            others.forEach(SimulatedNode::loseDataFolder);
+            others.forEach(SimulatedNode::destroy);
         }
         putBack(isEmpty ? Map.of() : old);
 
@@ -121,120 +119,13 @@ class ForgottenPastTest {
         assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
     }
 
-    @ParameterizedTest(name = "{0} replicas")
-    @ValueSource(ints = {3, 1})
-    void aClusterThatLosesEveryDataFolderIsNotFoundedAgain(int replicas) {
-        start(replicas);
-        Map<SimulatedNode, Image> real = saveDisks(world.nodes());
-        for (int starts = 0; starts < 2; starts++) {
-            loseEveryDataFolder();
-            assertNeverServes(KERNEL);
-        }
-        assertThat(world.nodes()).allMatch(node -> node.drivers().isEmpty());
-        assertThat(problems()).anyMatch(problem -> problem.contains("had begun"));
-
-        real.forEach((node, disk) -> putBack(Map.of(node, disk)));
-        assertThat(count(2)).isEqualTo(2);
-        assertThat(problems()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail("machines that keep nothing cannot tell a restart from a first start")
-    void norIsOneThatLosesItsSparesToo() {
-        start(3);
-        wipe(world.nodes());
-
-        assertNeverServes(KERNEL);
-    }
-
-    /** The folders are those of a cluster that has never had spares, and it goes on running without them. */
-    @Test
-    void norIsOneThatCannotWriteSpares() {
-        start(3);
-        Map<SimulatedNode, Image> real = saveDisks(world.nodes());
-        real.forEach(SimulatedNode::restoreDisk);
-        startWithoutSpares(world.nodes());
-        assertThat(count(2)).isEqualTo(2);
-
-        real = saveDisks(world.nodes());
-        for (int starts = 0; starts < 2; starts++) {
-            loseEveryDataFolder();
-            assertNeverServes(KERNEL);
-        }
-        assertThat(problems()).anyMatch(problem -> problem.contains("cannot write its spares"));
-
-        real.forEach(SimulatedNode::restoreDisk);
-        startWithoutSpares(world.nodes());
-        assertThat(count(3)).isEqualTo(3);
-    }
-
-    @Test
-    void aNewClusterIsFoundedOnceItCanWriteThem() {
-        world = World.plan().start();
-        world.nodes().forEach(SimulatedNode::destroy);
-        startWithoutSpares(world.nodes());
-        assertNeverServes(KERNEL);
-
-        world.nodes().forEach(SimulatedNode::crash);
-        world.nodes().forEach(node -> node.failSpares(false));
-        world.heal();
-        assertThat(world.runUntil(() -> serves(KERNEL), A_WHILE)).isTrue();
-    }
-
-    @Test
-    void aKeeperThatCannotWriteThemStillRefillsFromTheOthers() {
-        start(3);
-        SimulatedNode keeper = world.node("east-0");
-        keeper.destroy();
-        startWithoutSpares(List.of(keeper));
-
-        assertThat(keeper.hasCaughtUp()).isTrue();
-    }
-
-    @Test
-    void theOnlyKeeperDoesNotStartOnAnEmptyFolderIfItCannotWriteThem() {
-        start(1);
-        SimulatedNode keeper = world.node("east-0");
-        keeper.destroy();
-        keeper.failSpares(true);
-
-        assertThatThrownBy(keeper::restart).hasStackTraceContaining("cannot write its spares");
-    }
-
-    @Test
-    void norIsOneOfASingleNode() {
-        world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
-        world.settle();
-        loseEveryDataFolder();
-
-        assertNeverServes(0);
-    }
-
-    @Test
-    void itsMapWaitsTooUntilAnOverrideMakesItAgainFromTheSpares() {
-        start(3);
-        world.startNode("west-3", "west");
-        new Operator(world, "east").amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
-        world.run(A_WHILE);
-        loseEveryDataFolder();
-        world.run(A_WHILE);
-        assertThat(problems()).anyMatch(problem -> problem.contains("the map's replicas are empty"));
-
-        Operator operator = new Operator(world, "east");
-        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
-        assertNeverServes(KERNEL);
-        assertThat(problems()).noneMatch(problem -> problem.contains("the map's replicas are empty"));
-        world.startNode("west-4", "west");
-        operator.amend(new Amendment.Add("west-4", "west", Host.addressOf("west-4")));
-        assertThat(operator.status().map().named("west-3")).isNotNull();
-    }
-
     @Test
     void aFolderThatMissedAFalseFoundingIsSetAside() {
         start(3);
         SimulatedNode node = world.leaderOf(KERNEL);
         Map<SimulatedNode, Image> real = saveDisks(List.of(node));
         wipe(world.nodes());
+        assertThat(new Operator(world, "east").ask(new AdminRequest.Found())).isEqualTo(new AdminReply.Done());
         for (int elections = 0; elections < 3; elections++) {
             world.run(A_WHILE);
             SimulatedNode leader = world.leaderOf(KERNEL);
@@ -274,16 +165,32 @@ class ForgottenPastTest {
         assertThat(count(3)).isEqualTo(3);
     }
 
-    @Test
-    @ExpectedToFail("the keepers hear of a kernel's commits only every three seconds")
-    void aFolderThatIsOnlyMomentsOldServesNothing() {
-        start(1);
-        Map<SimulatedNode, Image> old = saveDisks(List.of(world.leaderOf(KERNEL)));
-        count(2);
-        old.forEach(SimulatedNode::restoreDisk);
-        world.heal();
+    /** No copy and no witness of the second call is left, so the cluster is just as if it had lost power before that call. */
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void foldersThatAllGoBackUnwitnessedServeAsTheyWere(int replicas) {
+        start(replicas);
+        Map<SimulatedNode, Image> old = saveDisks(world.nodes());
+        assertThat(count(2)).isEqualTo(2);
+        putBack(old);
 
-        assertNeverServes(KERNEL);
+        assertThat(count(2)).isEqualTo(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void aClientThatSawCommitsWhichEveryFolderHasLostIsEnded(int replicas) {
+        start(replicas);
+        Client client = clientOn(KERNEL);
+        Tally tally = client.await(client.lookup(NAME, Tally.class));
+        world.settle();
+        Map<SimulatedNode, Image> old = saveDisks(world.nodes());
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
+        putBack(old);
+
+        assertThat(client.ended()).isDone();
+        assertThatThrownBy(() -> client.await(tally.count(3))).hasMessageContaining("lost");
     }
 
     @Test
@@ -298,14 +205,20 @@ class ForgottenPastTest {
         assertThat(operator.status().map().isAbandoned(KERNEL)).isTrue();
     }
 
+    /** Its vats would do again what another kernel has already seen. */
     @Test
-    @ExpectedToFail("a link whose ends disagree cannot be set right, so the kernel can only be abandoned")
-    void aKernelThatAPeerContradictsGoesOnAfterAnOverride() {
+    void aKernelThatAPeerContradictsStaysDownThroughOverridesAndRestarts() {
         loseACallThatAPeerSaw();
-        new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL));
-        world.run(A_WHILE);
+        for (int round = 0; round < 2; round++) {
+            assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL)))
+                    .isInstanceOf(AdminReply.Refused.class);
+            assertNeverServes(KERNEL);
+            world.losePower();
+            world.heal();
+            assertNeverServes(KERNEL);
+        }
 
-        assertThat(serves(KERNEL)).isTrue();
+        assertThat(world.kernelIds()).filteredOn(kernel -> !serves(kernel)).containsExactly(KERNEL);
     }
 
     private void start(int replicas) {
@@ -370,17 +283,6 @@ class ForgottenPastTest {
         disks.forEach(SimulatedNode::restoreDisk);
         world.heal();
         world.run(A_WHILE);
-    }
-
-    private void startWithoutSpares(List<SimulatedNode> nodes) {
-        nodes.forEach(node -> node.failSpares(true));
-        nodes.forEach(SimulatedNode::restart);
-        world.run(A_WHILE);
-    }
-
-    private void loseEveryDataFolder() {
-        world.nodes().forEach(SimulatedNode::loseDataFolder);
-        world.nodes().forEach(SimulatedNode::restart);
     }
 
     private static void wipe(List<SimulatedNode> nodes) {

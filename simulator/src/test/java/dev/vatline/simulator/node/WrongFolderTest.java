@@ -46,7 +46,7 @@ class WrongFolderTest {
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
         Image real = target.saveDisk();
-        target.loseDataFolder();
+        target.destroy();
         cut.mend();
         target.restart();
         world.run(A_WHILE);
@@ -90,7 +90,7 @@ class WrongFolderTest {
         world.run(A_WHILE);
         List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
         if (isEmpty) {
-            west.forEach(SimulatedNode::loseDataFolder);
+            west.forEach(SimulatedNode::destroy);
         }
         putBack(west, isEmpty ? List.of() : old);
         kernel = 2;
@@ -116,7 +116,7 @@ class WrongFolderTest {
         new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
         world.runUntil(() -> !seat().leaving().isEmpty());
         List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
-        west.forEach(SimulatedNode::loseDataFolder);
+        west.forEach(SimulatedNode::destroy);
         putBack(west, List.of());
         assertThat(seat()).isEqualTo(home);
 
@@ -132,7 +132,7 @@ class WrongFolderTest {
         new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
         world.runUntil(() -> !seat().leaving().isEmpty());
         List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
-        west.forEach(SimulatedNode::loseDataFolder);
+        west.forEach(SimulatedNode::destroy);
         world.node("east-1").crash();
         world.run(A_WHILE);
         west.forEach(SimulatedNode::restart);
@@ -176,7 +176,7 @@ class WrongFolderTest {
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
         Image real = target.saveDisk();
-        target.loseDataFolder();
+        target.destroy();
         source.crash();
         world.run(A_WHILE);
         target.restart();
@@ -210,7 +210,7 @@ class WrongFolderTest {
                 .isTrue();
         SimulatedNode second = world.nodes().get(seat().replicas().getFirst());
         Image real = second.saveDisk();
-        second.loseDataFolder();
+        second.destroy();
         second.restart();
         if (isFirstTargetBack) {
             first.restart();
@@ -234,7 +234,7 @@ class WrongFolderTest {
         Operator operator = new Operator(world, "east");
         operator.amend(new Amendment.Retire(List.of(kernel + 1), "east"));
         world.runUntil(() -> !world.map().kernel(kernel + 1).leaving().isEmpty());
-        target.loseDataFolder();
+        target.destroy();
         putBack(List.of(), List.of());
 
         operator.amend(new Amendment.Drain(source.name()));
@@ -255,7 +255,7 @@ class WrongFolderTest {
         world.run(A_WHILE);
         assertThat(operator.ask(new AdminRequest.Amend(abandon))).isInstanceOf(AdminReply.Refused.class);
 
-        keeper.loseDataFolder();
+        keeper.destroy();
         putBack(List.of(), List.of());
         operator.amend(abandon);
         assertThat(operator.status().map().isAbandoned(kernel)).isTrue();

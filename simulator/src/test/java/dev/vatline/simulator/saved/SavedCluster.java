@@ -29,7 +29,6 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.runtime.VatRuntime;
-import dev.vatline.simulator.MemorySpares;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Delays;
@@ -174,6 +173,7 @@ final class SavedCluster implements AutoCloseable {
         Loop loop = process.newLoop();
         assertThat(FolderCheck.require(data, founding)).noneMatch(note -> note.contains("could not be checked"));
         DataFolder folder = DataFolder.open(data, founding.identity(), founder.name());
+        boolean isNew = folder.storage().groups().isEmpty();
         Node node = Node.start(
                 founder.name(),
                 founding,
@@ -183,7 +183,6 @@ final class SavedCluster implements AutoCloseable {
                         process.newLoop(),
                         host,
                         folder.storage(),
-                        new MemorySpares(),
                         LogTuning.TINY,
                         random.nextLong(),
                         () -> Usage.NONE,
@@ -199,6 +198,9 @@ final class SavedCluster implements AutoCloseable {
                 bug -> {
                     throw new AssertionError("a kernel threw", bug);
                 });
+        if (isNew) {
+            node.permitFounding();
+        }
         host.listen(founder.address(), loop, node);
         nodes.add(new Running(host, loop, folder, node));
     }

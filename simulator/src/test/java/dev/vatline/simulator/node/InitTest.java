@@ -1,0 +1,201 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk.Image;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes found a cluster only when an operator asks, and only if none of them has a past. */
+class InitTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(15);
+    private static final AdminReply DONE = new AdminReply.Done();
+
+    private World world;
+    private Operator operator;
+
+    @ParameterizedTest(name = "{0} nodes, {1} replicas")
+    @CsvSource({"4, 3", "4, 1", "1, 1"})
+    void nodesThatAllStartEmptyWaitForTheirRealFolders(int nodes, int replicas) {
+        start(nodes, replicas);
+        List<Image> real = world.nodes().stream().map(SimulatedNode::saveDisk).toList();
+        wipe(world.nodes());
+        assertNothingServes();
+        world.losePower();
+        world.heal();
+        assertNothingServes();
+        assertThat(operator.health().problems()).singleElement().asString().contains("vatline init", "mount");
+
+        for (int node = 0; node < nodes; node++) {
+            world.nodes().get(node).restoreDisk(real.get(node));
+            world.heal();
+            world.run(A_WHILE);
+        }
+        assertThat(count(2)).isEqualTo(2);
+        operator.awaitHealthy();
+    }
+
+    @ParameterizedTest(name = "{0} nodes, {1} replicas")
+    @CsvSource({"4, 3", "4, 1", "1, 1"})
+    void emptyNodesFoundAClusterWhenAskedAndOnlyOnce(int nodes, int replicas) {
+        start(nodes, replicas);
+        wipe(world.nodes());
+
+        assertThat(init()).isEqualTo(DONE);
+        operator.awaitHealthy();
+        createTally();
+        assertRefused(init(), "has run before");
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void oneFounderThatIsSilentOrHasAPastPreventsIt(int replicas) {
+        start(4, replicas);
+        SimulatedNode last = world.node("east-3");
+        last.crash();
+        wipe(world.nodes().subList(0, 3));
+
+        assertThat(init()).isInstanceOf(AdminReply.Unavailable.class);
+        assertNothingServes();
+
+        last.restart();
+        assertRefused(init(), "has run before");
+        world.run(A_WHILE);
+        assertThat(operator.health().lead(0))
+                .as("the leader of a kernel that has lost every folder")
+                .isNull();
+    }
+
+    @ParameterizedTest(name = "it keeps {0}")
+    @ValueSource(strings = {"begun", "replica-3"})
+    void anyOneTraceOfAKernelIsAPast(String kept) {
+        start(4, 3);
+        SimulatedNode last = world.node("east-3");
+        last.crash();
+        var folder = last.disk().storage().disk();
+        folder.list().stream().filter(name -> !name.equals(kept)).forEach(folder::delete);
+        wipe(world.nodes().subList(0, 3));
+        last.restart();
+
+        assertRefused(init(), "east-3");
+    }
+
+    static IntStream moments() {
+        return IntStream.range(0, 40).map(step -> 250 * step);
+    }
+
+    @ParameterizedTest(name = "after {0} microseconds")
+    @MethodSource("moments")
+    void aFoundingThatAPowerCutInterruptsCanBeRepeated(int micros) {
+        world = World.plan().seed(micros).regions("east").start();
+        operator = new Operator(world, "east");
+        wipe(world.nodes());
+        assertThat(init()).isEqualTo(DONE);
+        world.run(Duration.ofNanos(1_000L * micros));
+        world.losePower();
+        world.heal();
+
+        var _ = init();
+        operator.awaitHealthy();
+    }
+
+    @ParameterizedTest(name = "group {0}")
+    @ValueSource(ints = {0, Charter.KEEPERS})
+    void anOverrideFoundsNoCluster(int group) {
+        start(4, 3);
+        wipe(world.nodes());
+        world.run(A_WHILE);
+
+        assertRefused(operator.ask(new AdminRequest.OverrideGate(group)), "vatline init");
+        assertRefused(operator.ask(new AdminRequest.PermitFounding()), "only a node");
+        assertNothingServes();
+    }
+
+    @Test
+    void aMapThatLostEveryFolderWaitsUntilAnOverrideMakesItAgainFromOtherNodes() {
+        start(4, 3);
+        add("east-4");
+        operator.awaitHealthy();
+        wipe(operator.status().keepers().replicas().stream()
+                .map(world.nodes()::get)
+                .toList());
+        world.run(A_WHILE);
+        assertThat(operator.health().problems()).anyMatch(problem -> problem.contains("the map's replicas are empty"));
+
+        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(DONE);
+        add("east-5");
+        world.run(A_WHILE);
+        assertThat(operator.status().map().named("east-4")).isNotNull();
+        assertThat(operator.health().problems()).anyMatch(problem -> problem.contains("have empty or damaged disks"));
+    }
+
+    private void start(int nodes, int replicas) {
+        world = World.plan()
+                .regions("east")
+                .nodesPerRegion(nodes)
+                .replicas(replicas)
+                .start();
+        operator = new Operator(world, "east");
+        createTally();
+        world.run(A_WHILE);
+    }
+
+    private AdminReply init() {
+        return operator.ask(new AdminRequest.Found());
+    }
+
+    private void add(String name) {
+        world.startNode(name, "east");
+        operator.amend(new Amendment.Add(name, "east", Host.addressOf(name)));
+    }
+
+    private void createTally() {
+        try (Client client = world.client("east")) {
+            client.await(Traffic.create(client, "tally", 0).count(1));
+        }
+    }
+
+    private long count(long number) {
+        try (Client client = world.client("east")) {
+            return client.await(client.lookup("tally", Tally.class).count(number));
+        }
+    }
+
+    private void assertNothingServes() {
+        boolean hasServed = world.runUntil(
+                () -> world.nodes().stream()
+                        .flatMap(node -> node.replicas().stream())
+                        .anyMatch(ReplicaReport::isServing),
+                A_WHILE);
+        assertThat(hasServed).as("a kernel or the map serves").isFalse();
+    }
+
+    private static void assertRefused(AdminReply reply, String words) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        AdminReply.Refused.class,
+                        refusal -> assertThat(refusal.reason()).contains(words));
+    }
+
+    private static void wipe(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::destroy);
+        nodes.forEach(SimulatedNode::restart);
+    }
+}
