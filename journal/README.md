@@ -86,6 +86,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
+| [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
 

@@ -13,4 +13,6 @@ The kernel would have to make and count a refused request's results, which chang
 
 **Cost.** None.
 
-**Test.** `BehindRefusalsTest`, whose second case is expected to fail.
+**Later.** The kernel now [makes those results](keyed-requests.md#the-design), and the call is delivered.
+
+**Tests.** `BehindRefusalsTest`.

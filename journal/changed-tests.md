@@ -419,3 +419,14 @@ Each was read by a model that did not write it.
   The map is there made again from other nodes' copies, since no spare is left to make it from.
 - `ForgottenPastTest.aFolderThatMissedAFalseFoundingIsSetAside` asks for its false founding, and `OperationsIT` runs `init`.
 - Two cases of `ForgottenPastTest` were expected to fail, and asked for what no system can do once every copy of a commit is gone. Three now assert [the stated behaviour](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost).
+
+## Changes that came with holding keyed requests in the client
+
+| Test | Change | Verdict |
+|---|---|---|
+| `OrderBehindRepeatsTest` | A process no longer waits for a request to be saved while its target is unresolved, since it cannot be. It dies with the request held. New cases have a saved first call that is still on its way | The same orders are demanded |
+| Its five tests of calls that wait in a session, and `OnceTest.aRetryWithTheSameUnresolvedPromises*` | Deleted | That state is gone |
+| `OnceTest`: two retries in doubt | They fail with `KeyReused`, and not with the failed promise's type | Still `UNKNOWN` |
+| `OnceTest.savedFailsForOtherArguments*` | Its slow target resolves in the end | The same refusal |
+| `SavedKeysTest` | Under a key of format 2, another request is `UNKNOWN` and not `NOT_RUN`. So is a true retry with a set of alike items, which got its result | Weaker, and never wrong. Nothing runs twice |
+| `IgnoredResultsTest.aFailureThatAClientSaw*` | It was expected to fail, and now asserts the marked entry that the guarantees state | No process can act and record that elsewhere atomically |

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,7 +183,7 @@ final class Binder {
                 new UnsavedRequests.Fate() {
                     @Override
                     public void refused(Outcome.Failure failure) {
-                        refuse(draft, firstCause(draft, failure));
+                        refuse(draft, failure);
                     }
 
                     @Override
@@ -291,7 +290,7 @@ final class Binder {
     }
 
     /** A call on a result that has left the kernel goes to the object that it resolved to. */
-    static Held targetOf(Draft.Call call) {
+    private static Held targetOf(Draft.Call call) {
         Held target = call.target();
         return !target.isBound() && !target.claim.givenUp && target.outcome() instanceof Outcome.Reference
                 ? target.inside.getFirst()
@@ -327,32 +326,16 @@ final class Binder {
         }
     }
 
-    /** A request that was already on its way behind a refused one mentions a result that the kernel never made. */
-    private static Outcome.Failure firstCause(Draft draft, Outcome.Failure failure) {
-        if (!failure.type().equals("IllegalAct")) {
-            return failure;
-        }
-        return draft.steps.stream()
-                .flatMap(step -> Stream.concat(
-                        step instanceof Draft.Call call ? Stream.of(call.target()) : Stream.empty(),
-                        step.mentions().stream()))
-                .flatMap(held -> Stream.ofNullable(held.refusal))
-                .findFirst()
-                .map(cause -> new Outcome.Failure(
-                        failure.certainty(), cause.type(), cause.message(), cause.origin(), cause.details()))
-                .orElse(failure);
-    }
-
+    /** The kernel makes the results of a request that it refuses, as failed promises, so those stay bound. */
     private void refuse(Draft draft, Outcome.Failure failure) {
         refusals.add(draft, failure);
 
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null) {
-                holdings.unbind(call.result());
                 holdings.noteRefused(call.result(), failure);
-                call.result().refusal = failure;
                 ignored.watch(call.result().claim);
                 call.result().settle(failure);
+                holdings.retireIfDone(call.result());
             } else if (step instanceof Draft.AwaitRoom room) {
                 holdings.unbind(room.promise());
             } else if (step instanceof Draft.MakePromise(Held promise, Held resolver)) {

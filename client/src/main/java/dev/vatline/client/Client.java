@@ -182,6 +182,9 @@ public final class Client implements Directory, AutoCloseable {
      * that of the first request. In a {@linkplain ClientOptions#named lasting session} this makes it safe for a restarted
      * process to send again whatever it is not sure of. If the first request had other targets, methods or arguments, the
      * result fails with {@code KeyReused}.
+     *
+     * <p>It returns at once, but the request is sent only when the promises from outside the block have settled. Later calls
+     * that use or pass its targets or its result wait behind it, so those promises must not depend on them.
      */
     public <R extends Remote> R once(String key, Supplier<R> block) {
         ClientOptions.checkKey("an idempotency key", key);

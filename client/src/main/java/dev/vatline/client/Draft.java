@@ -4,7 +4,9 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request before it has a number and the kernel's names. It keeps the handles that it mentions reachable. */
@@ -77,6 +79,35 @@ final class Draft implements Work {
             }
         }
         return false;
+    }
+
+    /**
+     * The unsettled promises from outside a keyed block. The program's own count only as targets, since they all match in a
+     * fingerprint, and not if the block itself uses or passes their resolver.
+     */
+    List<Held> awaitedPromises() {
+        if (once == null) {
+            return List.of();
+        }
+        List<Held> used = new ArrayList<>();
+        Set<Long> inBlock = new HashSet<>();
+        for (Step step : steps) {
+            if (step instanceof Call call) {
+                used.add(call.target);
+            } else if (step instanceof Resolve resolve && !resolve.resolver.isOfStage) {
+                inBlock.add(resolve.resolver.name());
+            }
+            for (Held held : step.mentions()) {
+                if (held.isOwn) {
+                    inBlock.add(held.name());
+                } else {
+                    used.add(held);
+                }
+            }
+        }
+        Held result = once.result;
+        used.removeIf(held -> !held.isUnsettled() || held == result || inBlock.contains(held.resolverName));
+        return used;
     }
 
     /** Whether it calls or resolves something, and the program keeps no result that would show its refusal. */

@@ -8,37 +8,28 @@ import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Takes the fingerprint of a block of calls, once its handles have the kernel's names. */
+/** Takes the fingerprint of a block of calls, once its promises have settled and its handles have the kernel's names. */
 final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
 
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities identities;
-    private final List<Fingerprint.Mention> mentions = new ArrayList<>();
-    private final List<Fingerprint.Group> groups = new ArrayList<>();
-    private final boolean numbersAlikeItems;
     private long sum;
     private long own;
+    private boolean isExact = true;
 
-    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities, boolean numbersAlikeItems) {
-        this.numbersAlikeItems = numbersAlikeItems;
+    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities) {
         this.identities = identities;
         this.stepsByResult = stepsByResult;
     }
 
     static Fingerprint of(Draft draft, Held result, LastingIdentities identities) {
-        Fingerprint print = of(draft, result, identities, false);
-        return print.groups().isEmpty() ? print : print.withUngrouped(of(draft, result, identities, true));
-    }
-
-    private static Fingerprint of(Draft draft, Held result, LastingIdentities identities, boolean numbersAlikeItems) {
-        var print = new Fingerprinter(new HashMap<>(), identities, numbersAlikeItems);
+        var print = new Fingerprinter(new HashMap<>(), identities);
         int index = 0;
         for (Draft.Step step : draft.steps) {
             // Only timing decides whether a stage completes inside the block.
@@ -47,15 +38,15 @@ final class Fingerprinter {
             }
         }
         print.add(mix(-1, 0), result);
-        return new Fingerprint(print.sum, print.own, print.mentions, print.groups);
+        return new Fingerprint(print.sum, print.own, print.isExact);
     }
 
     private void add(int index, Draft.Step step) {
         if (step instanceof Draft.Call call) {
-            add(mix(index, 0), Binder.targetOf(call));
+            add(mix(index, 0), call.target());
             add(
                     mix(index, 1),
-                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName), numbersAlikeItems),
+                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName)),
                     call.mentions());
             if (call.result() != null) {
                 stepsByResult.put(call.result(), index);
@@ -64,7 +55,7 @@ final class Fingerprinter {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
                 case Outcome.Data(Value value) ->
-                    add(mix(index, 3), new ValueHash(value, false, numbersAlikeItems), resolve.mentions());
+                    add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->
@@ -85,14 +76,16 @@ final class Fingerprinter {
             add(place, references.get(found.reference()));
             return;
         }
-        var item = new Fingerprinter(stepsByResult, identities, false);
+        var item = new Fingerprinter(stepsByResult, identities);
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
-        groups.add(new Fingerprint.Group(place, new Fingerprint(item.sum, 0, item.mentions, item.groups)));
+        sum += Fingerprint.term(place, item.sum);
+        isExact &= item.isExact;
         own += Fingerprint.term(place, item.own);
     }
 
     private void add(long place, Held held) {
         Integer step = stepsByResult.get(held);
+        Outcome outcome = held.outcome();
         if (step != null) {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
@@ -100,9 +93,15 @@ final class Fingerprinter {
         } else if (held.export == null ? held.isOwn : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identities.of(held));
+        } else if (outcome == null) {
+            sum += Fingerprint.term(place, held.export == null ? held.claim.kernelName : held.export.lastingName);
+        } else if (outcome instanceof Outcome.Reference) {
+            add(place, held.inside.getFirst());
         } else {
-            long name = held.export == null ? held.claim.kernelName : held.export.lastingName;
-            mentions.add(new Fingerprint.Mention(place, name));
+            sum += Fingerprint.term(place, Fingerprint.identity(outcome));
+            // Another process has other names for the promises in a value, and for its own objects.
+            isExact &= outcome instanceof Outcome.Data
+                    && held.inside.stream().noneMatch(inner -> inner.export != null || Names.isPromise(inner.name()));
         }
     }
 }

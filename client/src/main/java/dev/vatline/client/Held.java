@@ -8,6 +8,7 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,14 +80,24 @@ final class Held implements NameHandle {
     /** Whether it is a promise of room to send. */
     boolean isRoom;
 
-    /** Why the request that would have made it was refused, if it was. */
-    Outcome.@Nullable Failure refusal;
+    /** For a promise that the program made itself: the name of its resolver. */
+    long resolverName = Names.NONE;
+
+    /** Told on the loop when it settles. Unlike a waiter, this does not keep it from the collector. */
+    @Nullable
+    Consumer<Held> onSettled;
 
     /** The handles for the references of its outcome, in their order. Set before the outcome. */
     List<Held> inside = List.of();
 
     /** Whether the program may no longer use it. */
     volatile boolean released;
+
+    /**
+     * Its release, while that is {@linkplain Holdback held back}. The loop owns this. A second handle for one name would not
+     * wait behind the first, so the release is called off if the name comes again.
+     */
+    Holdback.@Nullable Waiting heldRelease;
 
     /** The block of calls that made it, until that block ends. */
     volatile @Nullable Draft block;
@@ -136,6 +147,13 @@ final class Held implements NameHandle {
         return isNew;
     }
 
+    void callOffHeldRelease() {
+        if (heldRelease != null) {
+            heldRelease = null;
+            released = false;
+        }
+    }
+
     /** Notes that a call that waits to start brings it, or returns false if it has been released. */
     synchronized boolean queue() {
         queuedCalls += released ? 0 : 1;
@@ -148,6 +166,10 @@ final class Held implements NameHandle {
 
     boolean isBound() {
         return claim.kernelName != Names.NONE;
+    }
+
+    boolean isUnsettled() {
+        return outcome == null && Names.isPromise(name);
     }
 
     /** Whether it is a result that its block of calls did not return. */
@@ -194,6 +216,9 @@ final class Held implements NameHandle {
             if (collectable) {
                 claim.pin = null;
             }
+        }
+        if (onSettled != null) {
+            onSettled.accept(this);
         }
         if (waiting != null) {
             waiting.complete(null);

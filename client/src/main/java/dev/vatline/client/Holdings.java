@@ -42,7 +42,7 @@ final class Holdings {
     private final AtomicLong aliases = new AtomicLong();
     private final ArrayDeque<Debt> debts = new ArrayDeque<>();
 
-    /** The results of refused requests, which the kernel never had, until the program looks at them or lets them go. */
+    /** The results of requests that the client refused itself, until the program looks at them or lets them go. */
     private final Map<Held.Claim, Outcome.Failure> refused = new LinkedHashMap<>();
 
     private final ArrayDeque<Outcome.Failure> ignoredRefusals = new ArrayDeque<>();
@@ -129,11 +129,8 @@ final class Holdings {
     }
 
     void noteRefused(Held result, Outcome.Failure failure) {
-        if (result.claim.look == Held.Look.UNSEEN) {
+        if (!result.isBound() && result.claim.look == Held.Look.UNSEEN) {
             refused.put(result.claim, failure);
-        } else if (result.claim.look == Held.Look.ABANDONED) {
-            // It was let go before the refusal came.
-            ignoredRefusals.add(failure);
         }
     }
 

@@ -148,6 +148,9 @@ final class Inbox {
         List<Held> handles = new ArrayList<>(names.length);
         for (long name : names) {
             Held held = holdings.find(name);
+            if (held != null) {
+                held.callOffHeldRelease();
+            }
             if (held == null || !take.test(held)) {
                 ExportedObject own = exports.named(name);
                 held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);

@@ -47,6 +47,7 @@ final class Incarnation implements Line.Owner {
     private final Previews previews = new Previews();
 
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
+    private final Holdback holdback;
     final Binder binder;
     private final Inbox inbox;
     private final Ticker ticker;
@@ -75,6 +76,7 @@ final class Incarnation implements Line.Owner {
         deliveries = new Deliveries(scope, environment.threads().objects());
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         var ignored = new IgnoredFailures(environment, ticker::wake);
+        holdback = new Holdback(scope.host, unbound::add);
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
         inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
@@ -135,6 +137,7 @@ final class Incarnation implements Line.Owner {
         line.hangUp();
         var _ = deliveries.stop();
         scope.intake.close(reason);
+        holdback.giveUp();
         unbound.addAll(scope.intake.take());
         lostWork |= scope.intake.unsavedBytes() > 0;
         scope.holdings.breakAll(reason);
@@ -280,7 +283,7 @@ final class Incarnation implements Line.Owner {
     }
 
     private boolean isOwedLeave() {
-        return leaving && unbound.isEmpty();
+        return leaving && unbound.isEmpty() && holdback.isEmpty();
     }
 
     private boolean mayChooseAgain() {
@@ -318,8 +321,7 @@ final class Incarnation implements Line.Owner {
     /** Numbers what the program has submitted, and sends it. */
     private void pump() {
         ticker.wake();
-        unbound.addAll(scope.intake.take());
-
+        scope.intake.take().forEach(holdback::offer);
         while (!unbound.isEmpty() && bind(unbound.element())) {
             unbound.remove();
         }

@@ -67,6 +67,7 @@ final class Offers {
         Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
         promise.isOwn = true;
         resolver.isOwn = true;
+        promise.resolverName = resolver.name();
         if (scope.caller().block == null) {
             scope.pace();
         }

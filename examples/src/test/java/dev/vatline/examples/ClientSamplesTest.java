@@ -78,6 +78,19 @@ class ClientSamplesTest {
     }
 
     @Test
+    void aKeyedBlockFindsItsOwnAccounts() {
+        Account payee = bank.open("bob");
+        client.await(bank.open("ann").deposit(500));
+        int id = 7;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Promise<Long> left = client.once("payment-" + id, () -> bank.account("ann").pay(bank.account("bob"), 200));
+
+            assertThat(client.await(left)).isEqualTo(300);
+        }
+        assertThat(client.await(payee.history(10))).containsExactly(200L);
+    }
+
+    @Test
     void exportsALambda() {
         Map<Long, Long> database = new HashMap<>();
         Archive archive = client.publish("archive", Archive.class, (payer, cents) -> {

@@ -184,7 +184,7 @@ class FormatsTest {
                         5,
                         acts,
                         new FromClient.Once(
-                                "key", PROMISE, new Fingerprint(-5, 6, List.of(new Fingerprint.Mention(-7, PROMISE)))),
+                                "key", PROMISE, new Fingerprint(-5, 6, true)),
                         TRACE),
                 new FromClient.Acknowledge(6),
                 new FromClient.Leave());

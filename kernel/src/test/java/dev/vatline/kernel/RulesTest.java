@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** A turn or a request that breaks a rule gets a clear error, and none of it takes effect. */
 class RulesTest {
-    private static final Fingerprint ANY = new Fingerprint(0, 0, List.of());
+    private static final Fingerprint ANY = new Fingerprint(0, 0, true);
     private static final Value MESSAGE = value("hello");
 
     private final Script script = new Script();

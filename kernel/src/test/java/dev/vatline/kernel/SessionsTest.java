@@ -201,7 +201,7 @@ class SessionsTest {
     private void callOnce() {
         long result = client.line.fresh(Names.Kind.PROMISE);
         client.refusal(
-                new FromClient.Once("key", result, new Fingerprint(0, 0, List.of())),
+                new FromClient.Once("key", result, new Fingerprint(0, 0, true)),
                 new Act.Send(ann, value("pay"), result),
                 new Act.Keep(result));
         assertThat(client.await(result)).isEqualTo(Outcome.Data.NOTHING);

@@ -42,15 +42,10 @@ public final class ValueHash {
     private final CborReader in;
     private final List<Place> places = new ArrayList<>();
     private final boolean isForHost;
-    private final boolean numbersAlikeItems;
     private final long hash;
 
-    /**
-     * @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed}
-     * @param numbersAlikeItems whether to tell a set's items apart by their order and make no groups, as format 2's keys did
-     */
-    public ValueHash(Value value, boolean isForHost, boolean numbersAlikeItems) {
-        this.numbersAlikeItems = numbersAlikeItems;
+    /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
+    public ValueHash(Value value, boolean isForHost) {
         this.isForHost = isForHost;
         in = new CborReader(value.bytes());
         hash = value.bytes().length == 0 ? 0 : item(in.next());
@@ -107,7 +102,7 @@ public final class ValueHash {
     private long packed() {
         in.next();
         in.next();
-        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false, numbersAlikeItems);
+        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false);
         in.next();
         in.next();
         List<Integer> references = new ArrayList<>();
@@ -138,8 +133,6 @@ public final class ValueHash {
             List<Place> inside = places.subList(from, places.size());
             if (inside.size() <= 1) {
                 extend(from, item);
-            } else if (numbersAlikeItems) {
-                extend(from, mix(item, counts.merge(item, 1, Integer::sum)));
             } else {
                 items.add(new Item(item, List.copyOf(inside)));
                 counts.merge(item, 1, Integer::sum);

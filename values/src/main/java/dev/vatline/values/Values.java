@@ -65,6 +65,15 @@ public final class Values {
         }
     }
 
+    /** The first argument of a message, which must be text. */
+    public static String firstTextOf(Value message) {
+        return ValueReader.read(message, null, in -> {
+            in.startList();
+            var _ = in.nextName();
+            return in.nextName();
+        });
+    }
+
     /** Someone else's text, short enough for an error message. */
     public static String quote(String text) {
         return '"' + Outcomes.shorten(text, QUOTED_CHARS) + '"';

@@ -287,7 +287,8 @@ public final class Sending {
         }
     }
 
-    private void addBroken(long vat, long promise, Outcome.Failure failure) {
+    /** Makes a result that has failed already. */
+    public void addBroken(long vat, long promise, Outcome.Failure failure) {
         addResult(vat, new Handle(promise, self, Fence.NONE, 0)).attention = Entry.Attention.OWED;
         shortening.settle(vat, promise, failure, Via.NONE, true);
     }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.ObjLongConsumer;
 
 /** What a client has yet to hear, and the references that it holds because of what it has heard. */
 public final class Events {
@@ -31,9 +30,6 @@ public final class Events {
     private final UnseenResults unseen;
     private final Queues<Event> events;
     private final Set<Long> sessionsWithNews = new LinkedHashSet<>();
-
-    /** Gets each promise whose outcome a client is about to hear. */
-    ObjLongConsumer<Session> toldListener = (_, _) -> {};
 
     public Events(Store store, CLists clists, UnseenResults unseen) {
         this.clists = clists;
@@ -47,9 +43,6 @@ public final class Events {
 
     void add(Session session, Event event) {
         if (session.hasIncarnation) {
-            if (event instanceof Event.Told told) {
-                toldListener.accept(session, told.promise());
-            }
             events.push(session.id, session.events, event);
             session.eventBytes += event.sizeBytes();
             noteNews(session.id);

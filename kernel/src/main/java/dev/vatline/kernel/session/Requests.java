@@ -25,8 +25,10 @@ import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +104,8 @@ public final class Requests {
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
         long reach = session.reach(request.acts().size());
-        Outcome.Failure breach =
-                Rules.check(caps, actor, new Rights(session, reach), request.acts(), Outcome.Data.NOTHING);
+        Rights rights = new Rights(session, reach);
+        Outcome.Failure breach = Rules.check(caps, actor, rights, request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {
             breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
         }
@@ -115,20 +117,14 @@ public final class Requests {
             breach = breach == null ? keys.repeat(session, once, first) : breach.asUnknown();
         }
         if (breach != null) {
-            events.add(session, new Event.Refused(request.sequence(), breach));
-            if (request.acts().stream().anyMatch(act -> act instanceof Act.Send send && send.result() == Names.NONE)) {
-                // A one-way call has no result to fail, and its client may never ask whether it was saved.
-                protocol.replies.fail(Reply.NONE, breach.asNotRun());
-            }
+            refuse(session, request, rights, breach);
         } else if (once != null && first != null) {
             keep(session, once.result());
-            keys.follow(session, once, first, request.acts());
         } else {
-            List<Act> acts = keys.reroute(session, request.acts());
-            effects.apply(actor, acts, Outcome.Data.NOTHING, null);
-            apply(session, acts);
+            effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
+            apply(session, request.acts());
             if (once != null) {
-                keys.remember(session, once, acts);
+                keys.remember(session, once);
             }
         }
         request.acts().forEach(act -> spend(session, act, reach));
@@ -137,6 +133,29 @@ public final class Requests {
         events.noteNews(session.id);
         protocol.router.endStep();
         return actor.debt();
+    }
+
+    /** Makes the results that the client keeps, as failed promises, since requests that use them may be on their way. */
+    private void refuse(Session session, FromClient.Request request, Rights rights, Outcome.Failure breach) {
+        events.add(session, new Event.Refused(request.sequence(), breach));
+        Set<Long> results = new HashSet<>();
+        boolean hasOneWayCall = false;
+        for (Act act : request.acts()) {
+            if (act instanceof Act.Send send && send.result() == Names.NONE) {
+                hasOneWayCall = true;
+            } else if (act instanceof Act.Send send && Names.isPromise(send.result()) && rights.isFresh(send.result())) {
+                results.add(send.result());
+            } else if (act instanceof Act.Keep(long name) && results.contains(name)) {
+                if (events.kept(session, name) == 0) {
+                    protocol.sending.addBroken(session.id, name, breach);
+                }
+                events.keep(session, name);
+            }
+        }
+        if (hasOneWayCall) {
+            // It has no result to fail, and its client may never ask whether it was saved.
+            protocol.replies.fail(Reply.NONE, breach.asNotRun());
+        }
     }
 
     private void apply(Session session, List<Act> acts) {
@@ -185,10 +204,6 @@ public final class Requests {
     private Outcome.@Nullable Failure check(Session session, FromClient.Once once, List<Act> acts) {
         if (once.key().length() > Limits.KEY_BYTES) {
             return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
-        }
-        if (Arrays.stream(once.fingerprint().names())
-                .anyMatch(name -> Names.isPromise(name) && events.kept(session, name) == 0)) {
-            return Errors.illegalAct("a fingerprint mentions a promise that the client does not hold");
         }
         boolean isMade =
                 acts.stream().flatMapToLong(act -> Arrays.stream(made(act))).anyMatch(name -> name == once.result());

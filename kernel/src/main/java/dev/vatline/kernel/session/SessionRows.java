@@ -15,7 +15,9 @@ public final class SessionRows {
     static final byte REPEATED = 3;
     static final byte UNCLAIMED = 4;
     static final byte CLAIMED = 5;
-    static final byte STAND_IN = 6;
+
+    /** Only {@link WaitingKeys} has these. */
+    static final byte DETOUR = 6;
 
     private final Heap heap;
 

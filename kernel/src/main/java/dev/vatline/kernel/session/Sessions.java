@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
 public final class Sessions {
-    private static final long LOOK_AGAIN_MILLIS = 10_000;
-
     public final Partings partings;
 
     private final Store store;
@@ -68,7 +66,6 @@ public final class Sessions {
         this.openCalls = openCalls;
         this.rows = rows;
         this.keys = keys;
-        events.toldListener = keys::noteTold;
 
         partings = new Partings(store, settings, alarms);
         sessions = store.table(Space.SESSIONS, Session::write, Session::read);
@@ -182,25 +179,9 @@ public final class Sessions {
         return true;
     }
 
-    /**
-     * Whether a session may read more of its mail, which waits while its client is behind with its events. But calls behind a
-     * repeat wait for that mail, and must run though the client is dead. So a session that has those and no connection reads
-     * on, short of the references for which a client that came back would be cut.
-     */
+    /** Whether a session may read more of its mail, which waits while its client is behind with its events. */
     public boolean mayRead(long id) {
-        Session session = peek(id);
-        if (events.hasRoom(session)) {
-            return true;
-        } else if (!keys.holdsCalls(session)) {
-            return false;
-        } else if (!attachments.containsKey(id)) {
-            return session.keptNames < settings.caps().clientReferences() / 2;
-        }
-        // If this leader goes with the client, nothing else would wake the session.
-        if (session.alarmMillis > store.timeMillis() + LOOK_AGAIN_MILLIS) {
-            setAlarm(edit(id), store.timeMillis() + LOOK_AGAIN_MILLIS);
-        }
-        return false;
+        return events.hasRoom(peek(id));
     }
 
     /** Tells the client of a promise that has settled, if it still holds it. */
@@ -322,9 +303,6 @@ public final class Sessions {
     private void watch(Session session, boolean isConnected, long sinceMillis) {
         session.wasConnected = isConnected;
         setAlarm(session, sinceMillis + session.lifetimeMillis(settings));
-        if (!events.hasRoom(session) && keys.holdsCalls(session)) {
-            wake(session);
-        }
     }
 
     private void setAlarm(Session session, long millis) {

@@ -71,7 +71,7 @@ final class ClientProcess extends ActingVoice {
         acts.add(new Act.Keep(Wording.name(result)));
         holds.put(result, 1);
         pinned.add(result);
-        line.request(acts, new FromClient.Once(key, Wording.name(result), new Fingerprint(0, 0, List.of())));
+        line.request(acts, new FromClient.Once(key, Wording.name(result), new Fingerprint(0, 0, true)));
         acts.clear();
     }
 

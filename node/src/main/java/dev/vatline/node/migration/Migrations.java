@@ -16,6 +16,7 @@ public final class Migrations {
     static List<Migration> ofKernels() {
         List<Migration> all = new ArrayList<>();
         all.add(new ListedTableSizes());
+        all.add(new KeyFingerprints());
         return all;
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that use a refused request's result, and are sent before the client has heard of the refusal. */
 class BehindRefusalsTest extends ClientTestBase {
@@ -24,12 +26,26 @@ class BehindRefusalsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("the kernel never made that result, so it refuses the request")
-    void oneThatOnlyPassesTheResultIsDelivered() {
+    void aCallThatOnlyPassesARefusedResultIsDelivered() {
         Promise<Void> passing = desk.setNext(refusedResult());
         client.await(desk.notes());
 
         assertThat(passing.succeeded()).isTrue();
+        assertFails(() -> client.await(desk.next().note(1)), NOT_RUN, "KeyReused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalIsListedOnlyIfNobodyLookedAndLeavesNothingElse(boolean looks) {
+        Desk refused = refusedResult();
+        if (looks) {
+            assertFails(() -> client.await(refused), NOT_RUN, "KeyReused");
+        }
+        client.release(refused);
+        world.skip(Duration.ofDays(2));
+
+        assertThat(world.census().failures()).isEqualTo(looks ? 0 : 1);
+        assertThat(world.census().promiseEntries()).isZero();
     }
 
     private Desk refusedResult() {

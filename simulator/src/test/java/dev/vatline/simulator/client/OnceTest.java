@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -137,7 +136,7 @@ class OnceTest extends ClientTestBase {
         Promise<Integer> behind = client.once("key", throughBob::another).note(2);
         Desk nobody = find("nobody");
 
-        assertFails(() -> client.await(client.once("key", nobody::another)), UNKNOWN, "NoSuchVat");
+        assertFails(() -> client.await(client.once("key", nobody::another)), UNKNOWN, "KeyReused");
         assertThat(client.await(behind)).isEqualTo(2);
     }
 
@@ -178,19 +177,20 @@ class OnceTest extends ClientTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void savedFailsForOtherArgumentsThoughATargetHasNotResolved(boolean isFirstTheSlowOne) {
-        Desk slow = find("bob").pending().as(Desk.class);
+        operator.await(bobsDesk.setNext(annsDesk));
         Desk ann = client.await(find("ann"));
+        Desk slow = find("bob").next();
         var _ = client.once("key", () -> (isFirstTheSlowOne ? slow : ann).note(200));
         client.awaitSaved();
+        Desk again = find("bob").next();
 
-        var _ = client.once("key", () -> (isFirstTheSlowOne ? ann : slow).note(999));
+        var _ = client.once("key", () -> (isFirstTheSlowOne ? ann : again).note(999));
 
         assertFails(client::awaitSaved, NOT_RUN, "KeyReused");
     }
 
     @Test
-    @ExpectedToFail("until that promise has resolved, nobody can tell this request from a true repeat")
-    void soItDoesForAnotherTargetThatHasNotResolved() {
+    void savedFailsForAnotherTargetThatHasNotResolved() {
         Desk ann = client.await(find("ann"));
         client.await(client.once("key", () -> ann.note(200)));
         Desk bob = find("bob");
@@ -280,18 +280,6 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
-    void aRetryWithTheSameUnresolvedPromisesInASetDoesNotWaitForThem() {
-        Netting netter = client.create("netter", Netting.class, Blueprint.of(Netter.class));
-        Desk ann = client.await(find("ann"));
-        Desk later = client.lookup("bob", Desk.class).pending().as(Desk.class);
-        List<Leg> legs = List.of(new Leg(ann, later), new Leg(later, ann));
-        for (List<Leg> order : List.of(legs, legs.reversed())) {
-            assertThat(client.await(client.once("key", () -> netter.net(Set.of(new LinkedHashSet<>(order)), Map.of()))))
-                    .isOne();
-        }
-    }
-
-    @Test
     void aRetryIsAnsweredThoughTheCrashBrokeAPromiseThatTheFirstAttemptPassed() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Client first = client;
@@ -305,32 +293,29 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
-    void ifItBreaksOnlyDuringTheRetryThatIsNotSaidNotToHaveRun() {
+    void aRetryIsNotSaidNotToHaveRunIfTheFirstAttemptPassedAFailedPromise() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Deferred<Long> code = operator.newPromise();
         Desk desk = desk(operator, "slow", WEST);
         operator.await(desk.listen(operator.export(Desk.Listener.class, _ -> code.promise())));
         Promise<Long> announced = client.lookup("slow", Desk.class).announce(1);
         var _ = client.once("key", () -> client.lookup("payer", Paying.class).pay(100, announced));
-        world.run(Duration.ofSeconds(1));
+        code.resolver().reject(new IllegalStateException("no code"));
+        client.awaitSaved();
         client = process.restart();
         Promise<Long> echoed = client.lookup("slow", Desk.class).echo(Promise.of(1L));
         Promise<Integer> retry =
                 client.once("key", () -> client.lookup("payer", Paying.class).pay(100, echoed));
-        world.run(Duration.ofSeconds(1));
 
-        code.resolver().reject(new IllegalStateException("no code"));
-
-        assertFails(() -> client.await(retry), Failure.Certainty.UNKNOWN, "IllegalStateException");
+        assertFails(() -> client.await(retry), UNKNOWN, "KeyReused");
     }
 
     @Test
-    @ExpectedToFail("the two requests cannot be compared until the promise that the first one passed has settled")
     void aRetryIsAnsweredThoughTheDeadProcessNeverHadItsPromiseDecided() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Promise<Long> code = find("ann").pending();
-        client.await(
-                client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code)));
+        var _ = client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code));
+        world.run(Duration.ofSeconds(1));
         client = process.restart();
 
         Promise<Long> next = find("bob").pending();
@@ -339,7 +324,7 @@ class OnceTest extends ClientTestBase {
         client.await(find("bob").decide(7));
         world.run(Duration.ofMinutes(1));
 
-        assertThat(retry.isSettled()).isTrue();
+        assertThat(retry.get()).isOne();
     }
 
     @Test

@@ -24,12 +24,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a process sends after a repeated {@code once} follows the call that the first process sent. */
 class OrderBehindRepeatsTest extends ClientTestBase {
@@ -75,7 +73,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
     @ParameterizedTest
     @EnumSource
-    void laterCallsFollowACallThatStillWaitsOnTheDeadProcesssPromise(Way way) {
+    void callsKeepTheirOrderThoughAProcessDiedWhileItsTargetWasUnresolved(Way way) {
         sendOnTheSlowPromiseAndDie();
 
         Desk desk = ann(way);
@@ -96,7 +94,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
     @ParameterizedTest
     @EnumSource
-    void soDoTheyThroughSeveralDeaths(Way way) {
+    void callsKeepTheirOrderThroughSeveralDeaths(Way way) {
         sendOnTheSlowPromiseAndDie();
         for (int calls = 2; calls <= 4; calls++) {
             Desk desk = ann(way);
@@ -116,7 +114,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void soDoTheyWhileLeadersRestartAndTheDeskMoves(long seed) {
+    void callsKeepTheirOrderWhileLeadersRestartAndTheDeskMoves(long seed) {
         var random = new Random(seed);
         int calls = 12;
         world.after(
@@ -150,7 +148,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         Deferred<Desk> own = client.newPromise();
         own.resolver().resolve(find("bob").next());
         var _ = client.once("first", () -> own.promise().as(Desk.class).note(1));
-        client.awaitSaved();
+        world.run(Duration.ofSeconds(1));
         client = process.restart();
 
         Deferred<Desk> again = client.newPromise();
@@ -195,35 +193,61 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         assertThat(client.await(repeat)).isEqualTo(7);
     }
 
-    @Test
-    void theyGoOnIfTheDeadProcesssPromiseFails() {
-        sendOnTheSlowPromiseAndDie();
-        Desk desk = find("ann");
-        var _ = client.once("first", () -> desk.note(1));
-        Promise<Integer> second = desk.note(2);
-        world.run(Duration.ofSeconds(1));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void callsOnARepeatsResultFollowTheFirstRequestsCalls(boolean isNamed) {
+        client = isNamed ? client : world.client("east");
+        var _ = open();
+        client.awaitSaved();
+        client = isNamed ? process.restart() : client;
 
-        slow.resolver().reject(new Refusal("no"));
-
-        assertThat(client.await(second)).isOne();
-    }
-
-    @Test
-    void theyGoToTheirOwnObjectIfTheKeyWasUsedForAnother() {
-        sendOnTheSlowPromiseAndDie();
-        Desk desk = find("bob");
-        Promise<Integer> misuse = client.once("first", () -> desk.note(1));
+        Desk desk = open();
         desk.tell(2);
+        Promise<Integer> third = client.lookup("teller", Teller.class).noteAt(desk, 3);
         resolveLate();
 
-        assertFails(() -> client.await(misuse), NOT_RUN, "KeyReused");
-        assertThat(client.await(desk.notes())).containsExactly(2L);
-        assertThat(operator.await(ann.notes())).containsExactly(1L);
+        client.await(third);
+        assertThat(client.await(desk.notes())).containsExactly(1L, 2L, 3L);
+    }
+
+    private Desk open() {
+        return client.once("open", () -> {
+            Desk desk = find("bob").next();
+            desk.tell(1);
+            return desk;
+        });
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PROMISE", "SETTLED_PROMISE"})
-    void aVatThatIsGivenThePromiseFollowsToo(Way way) {
+    @EnumSource
+    void aVatThatIsGivenTheTargetFollowsAFirstCallThatIsStillOnItsWay(Way way) {
+        operator.await(operator.create("far", Teller.class, Blueprint.of(Clerk.class).onKernel(SOUTH)));
+        Desk promise = find("bob").next();
+        resolveLate();
+        Desk object = client.await(promise);
+        Desk desk = client.await(client.once("desk", () -> find("ann")));
+        client.await(client.once("teller", () -> client.lookup("far", Teller.class)));
+        assertThat(desk).isEqualTo(object);
+        for (int call = 0; call < 3000; call++) {
+            var _ = object.weigh(new byte[10_000]);
+        }
+        var _ = client.once("first", () -> promise.note(1));
+        client.awaitSaved();
+        var cut = world.isolate("west");
+        world.after(Duration.ofSeconds(20), cut::mend);
+
+        Desk again = held(way, client.once("desk", () -> find("ann")));
+        Promise<Integer> first = client.once("first", () -> again.note(1));
+        Promise<Integer> second = client.once("teller", () -> client.lookup("far", Teller.class)).noteAt(again, 2);
+        client.awaitSaved();
+
+        assertThat(first.isSettled()).isFalse();
+        assertThat(List.of(client.await(first), client.await(second))).containsExactly(1, 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aVatThatIsGivenTheTargetFollowsTheRetry(Way way) {
         assertThat(passedAfterTheRepeat(way)).containsExactly(1L, 2L);
     }
 
@@ -235,13 +259,12 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         Desk first = find("ann");
         client.await(client.once("first", () -> first.note(0)));
         Desk desk = find("bob").next();
+        world.after(Duration.ofSeconds(2), () -> slow.resolver().resolve(ann));
         var _ = client.once("first", () -> desk.note(0));
         for (int number = 1; number <= calls; number++) {
             desk.tell(number);
             var _ = desk.weigh(new byte[10_000]);
         }
-        client.awaitSaved();
-        resolveLate();
 
         Desk object = client.await(desk);
         Promise<Integer> own = object.note(-1);
@@ -261,8 +284,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         client = world.clientProcess(
                         "narrow", "east", options -> options.named("narrow").withToken("secret"))
                 .client();
-        Desk desk = find("bob").next();
-        var _ = client.once("first", () -> desk.note(1));
+        var _ = client.once("first", () -> find("bob").next().note(1));
 
         var _ = client.once("first", () -> find("bob").note(1));
         Promise<Integer> forbidden = find("ann").note(2);
@@ -272,82 +294,6 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    void theyRunThoughTheirProcessDiedWithManyResultsToCome() {
-        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
-        process.crash();
-        operator.await(bob.decide(results.size()));
-        world.run(Duration.ofSeconds(10));
-
-        resolveLate();
-        world.run(Duration.ofMinutes(1));
-
-        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
-        client = process.restart();
-        assertThat(client.await(find("ann").note(3))).isEqualTo(3);
-        assertNothingStays();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soDoTheyIfItDiesOnlyAfterAllTheAnswersHaveCome(boolean withItsLeader) {
-        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
-        SimulatedNode leader = world.leaderOf(client.kernel());
-        world.network().freeze(process.host(), leader.host());
-        operator.await(bob.decide(results.size()));
-        resolveLate();
-        world.run(Duration.ofSeconds(1));
-        assertThat(operator.await(ann.notes())).containsExactly(1L);
-
-        if (withItsLeader) {
-            leader.restart();
-        }
-        process.crash();
-        world.heal();
-        world.run(Duration.ofMinutes(2));
-
-        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
-    }
-
-    @Test
-    void aProcessThatWasOnlyCutOffStillGetsAllOfThoseResults() {
-        List<Promise<Long>> results = awaitManyResultsBehindARepeat();
-        var cut = world.network()
-                .partition(
-                        List.of(process.host()),
-                        world.nodes().stream().map(SimulatedNode::host).toList());
-        operator.await(bob.decide(7));
-        resolveLate();
-        world.run(Duration.ofMinutes(2));
-        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
-
-        cut.mend();
-
-        assertThat(results).allMatch(result -> client.await(result) == 7);
-        assertThat(client.await(find("ann").note(3))).isEqualTo(3);
-    }
-
-    private List<Promise<Long>> awaitManyResultsBehindARepeat() {
-        sendOnTheSlowPromiseAndDie();
-        Desk desk = ann(Way.OBJECT);
-        Desk other = client.await(find("bob"));
-        var _ = client.once("first", () -> desk.note(1));
-        desk.tell(2);
-        Promise<Long> pending = other.pending();
-        List<Promise<Long>> results =
-                Stream.generate(() -> other.echo(pending)).limit(9000).toList();
-        client.awaitSaved();
-        return results;
-    }
-
-    @Test
-    @ExpectedToFail(
-            "an object that is passed on takes only its handle's fence, which cannot name a call that waits in a promise")
-    void aVatThatIsGivenTheObjectFollowsToo() {
-        assertThat(passedAfterTheRepeat(Way.OBJECT)).containsExactly(1L, 2L);
-    }
-
-    @Test
-    @ExpectedToFail("a session with no name makes no stand-ins, because it may end while calls wait in them")
     void laterCallsFollowInASessionWithNoName() {
         client = world.client("east");
         Desk first = find("bob").next();
@@ -362,7 +308,6 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("while the first request's target is unresolved, the promise is passed as its stand-in")
     void aPromiseKeepsItsIdentityAcrossTheWait() {
         sendOnTheSlowPromiseAndDie();
         Desk desk = find("ann");
@@ -388,7 +333,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     private void sendOnTheSlowPromiseAndDie() {
         Desk desk = find("bob").next();
         var _ = client.once("first", () -> desk.note(1));
-        client.awaitSaved();
+        world.run(Duration.ofSeconds(1));
         client = process.restart();
     }
 
@@ -403,7 +348,10 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     private Desk ann(Way way) {
-        Desk promise = find("ann");
+        return held(way, find("ann"));
+    }
+
+    private Desk held(Way way, Desk promise) {
         return switch (way) {
             case PROMISE -> promise;
             case SETTLED_PROMISE -> {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's failure reaches its caller or the operator, and never both or neither. */
 class IgnoredResultsTest {
@@ -234,22 +233,25 @@ class IgnoredResultsTest {
         unnamed.crash();
         world.run(Duration.ofMinutes(11));
 
-        assertThat(listed()).singleElement().satisfies(incident -> {
-            assertThat(incident.origin()).endsWith("(its caller ended, and may have seen this)");
-            assertThat(incident.canRetry()).isFalse();
-        });
+        assertOneIsListedAsPerhapsSeen();
     }
 
     @Test
-    @ExpectedToFail("a client cannot both act on a failure and save that it has looked")
-    void aFailureThatAClientSawJustBeforeItDiedIsNotListed() {
+    void aFailureThatAClientSawJustBeforeItDiedIsListedAsPerhapsSeenAndCannotBeRetried() {
         Promise<Long> failed = far.take(1, Path.DIRECT, far);
         world.runUntil(failed::isSettled);
         var _ = failed.failure();
         var _ = process.restart();
         world.run(Duration.ofSeconds(5));
 
-        assertThat(listed()).isEmpty();
+        assertOneIsListedAsPerhapsSeen();
+    }
+
+    private void assertOneIsListedAsPerhapsSeen() {
+        assertThat(listed()).singleElement().satisfies(incident -> {
+            assertThat(incident.origin()).endsWith("(its caller ended, and may have seen this)");
+            assertThat(incident.canRetry()).isFalse();
+        });
     }
 
     @Test

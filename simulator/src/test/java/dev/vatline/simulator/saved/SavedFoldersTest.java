@@ -20,6 +20,7 @@ class SavedFoldersTest {
         "format-1-replicated, a90204fe4b03249590742a9b153025199685304738f0396e43458498ef2dba03",
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",
+        "format-3-waiting-keys, 8e26a65f3065c90ce92229770289c86dbc5ff0a7dad5f7f9f8e350e8bd6130e2",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {

@@ -46,11 +46,11 @@ class SavedKeysTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSetOfAlikeItemsIsAnsweredOnlyIfItIsSurelyTheSame(boolean areKnown, @TempDir Path data) throws IOException {
+    void aSetOfAlikeItemsCannotBeComparedAndNeverRunsAgain(boolean areKnown, @TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
                 Client client = open(cluster)) {
-            assertThat(client.await(net(client, areKnown, "ab", "bc"))).isEqualTo(2);
+            assertReused(client, net(client, areKnown, "ab", "bc"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "ac", "bb"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "bc", "ab"), Certainty.UNKNOWN);
             assertThat(client.await(book(client, 'a').net(Set.of()))).isEqualTo(2);
@@ -63,7 +63,7 @@ class SavedKeysTest {
         try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
                 Client client = open(cluster)) {
             assertThat(client.await(afterAStage(client, book(client, 'b')))).isZero();
-            assertReused(client, afterAStage(client, book(client, 'c')), Certainty.NOT_RUN);
+            assertReused(client, afterAStage(client, book(client, 'c')), Certainty.UNKNOWN);
         }
     }
 
@@ -108,7 +108,7 @@ class SavedKeysTest {
         return client.once("net", () -> book.net(legs));
     }
 
-    private static void assertReused(Client client, Promise<Integer> result, Certainty certainty) {
+    static void assertReused(Client client, Promise<Integer> result, Certainty certainty) {
         assertThatThrownBy(() -> client.await(result)).isInstanceOfSatisfying(Failure.class, failure -> {
             assertThat(failure.type()).isEqualTo("KeyReused");
             assertThat(failure.certainty()).isEqualTo(certainty);

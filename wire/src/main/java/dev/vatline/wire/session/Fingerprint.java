@@ -2,59 +2,21 @@ package dev.vatline.wire.session;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.MalformedException;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * What an idempotent request asks for, in a form that two processes agree on. They know one object by different promises,
- * so references are left out until the kernel knows what they stand for. Each then adds a term to a sum. Fingerprints are
- * saved, so none of this arithmetic can change.
+ * What an idempotent request asks for, in a form that two processes agree on. Fingerprints are saved, so none of this
+ * arithmetic can change.
  *
- * @param sum of the hashes of all that is known
+ * @param hash a sum, with a term for each of its values and references
  * @param own the same for which of the client's own objects and promises it mentions. They end with their process, so this
  *     tells apart only the requests of one incarnation.
+ * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
  */
-public record Fingerprint(long sum, long own, List<Mention> mentions, List<Group> groups) {
-    /** Deeper than a value can be nested. */
-    private static final int MOST_DEPTH = 128;
-
-    /** A reference, and a hash of where in the request it stands. */
-    public record Mention(long place, long name) {}
-
-    /**
-     * An item of a set that has no place of its own, because others differ from it only in their references. Its sum is its
-     * identity, which keeps its references together.
-     */
-    public record Group(long place, Fingerprint item) {}
-
-    public Fingerprint(long sum, long own, List<Mention> mentions) {
-        this(sum, own, mentions, List.of());
-    }
-
-    /**
-     * Adds the fingerprint that format 2 took of the same request, which a key of that format is compared with. It is a
-     * group at place 0, which no item has and which adds nothing to a sum.
-     */
-    public Fingerprint withUngrouped(Fingerprint ungrouped) {
-        return new Fingerprint(
-                sum,
-                own,
-                mentions,
-                Stream.concat(groups.stream(), Stream.of(new Group(0, ungrouped)))
-                        .toList());
-    }
-
-    public Fingerprint ungrouped() {
-        return groups.stream()
-                .filter(group -> group.place == 0)
-                .map(Group::item)
-                .findFirst()
-                .orElse(this);
-    }
-
+public record Fingerprint(long hash, long own, boolean isExact) {
     /** What a thing with this identity adds to a sum, at a place. */
     public static long term(long place, long identity) {
         return place * mix(1, identity);
@@ -77,44 +39,22 @@ public record Fingerprint(long sum, long own, List<Mention> mentions, List<Group
         return mix(hash, word);
     }
 
-    public long[] names() {
-        return LongStream.concat(
-                        mentions.stream().mapToLong(Mention::name),
-                        groups.stream().flatMapToLong(group -> Arrays.stream(group.item.names())))
-                .distinct()
-                .toArray();
+    /** The identity of a settled promise. */
+    public static long identity(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Reference(long object) -> object;
+            case Outcome.Data(Value value) ->
+                Arrays.stream(value.references()).reduce(hash(value.bytes()), Fingerprint::mix);
+            case Outcome.Failure failure -> hash(failure.type().getBytes(StandardCharsets.UTF_8));
+        };
     }
 
     public void write(Encoder out) {
-        out.number(sum)
-                .number(own)
-                .list(mentions, (mention, to) -> to.number(mention.place).name(mention.name))
-                .list(groups, (group, to) -> group.item.write(to.number(group.place)));
+        out.number(hash).number(own).flag(isExact);
     }
 
     public static Fingerprint read(Decoder in) {
-        return readUngrouped(in).readGroups(in);
-    }
-
-    /** Reads the first part, which is all that format 2 saved. */
-    public static Fingerprint readUngrouped(Decoder in) {
-        return new Fingerprint(in.number(), in.number(), in.list(from -> new Mention(from.number(), from.name())));
-    }
-
-    /** Reads the rest. */
-    public Fingerprint readGroups(Decoder in) {
-        return readGroups(in, 0);
-    }
-
-    private Fingerprint readGroups(Decoder in, int depth) {
-        if (depth > MOST_DEPTH) {
-            throw new MalformedException("a fingerprint is nested too deep");
-        }
-        return new Fingerprint(
-                sum,
-                own,
-                mentions,
-                in.list(from -> new Group(from.number(), readUngrouped(from).readGroups(from, depth + 1))));
+        return new Fingerprint(in.number(), in.number(), in.flag());
     }
 
     /** SplitMix64's step. */

@@ -46,7 +46,8 @@ public sealed interface FromClient {
 
     /**
      * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped. {@code result} then becomes
-     * a promise for the first request's result, kept once, or fails if their fingerprints differ.
+     * a promise for the first request's result, kept once, or fails if their fingerprints differ. A client sends it only once
+     * the promises that it uses have settled, so what follows a repeat on the same objects also follows the first request.
      *
      * @param result a promise that the request makes and keeps once. It keeps and releases nothing else.
      */

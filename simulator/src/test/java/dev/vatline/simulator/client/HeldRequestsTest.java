@@ -1,0 +1,184 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.client.Client;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A keyed request waits in its client for the promises from outside its block, and holds back only what must follow it. */
+class HeldRequestsTest extends ClientTestBase {
+    private final Client operator = world.client("south");
+    private final Desk annsDesk = desk(operator, "ann", WEST);
+    private final Deferred<Desk> decision = operator.newPromise();
+    private final Client client = world.client("east");
+    private final Desk bob = desk(client, "bob", WEST);
+    private final Desk cy = desk(client, "cy", SOUTH);
+    private final Desk slow;
+
+    HeldRequestsTest() {
+        operator.await(operator.lookup("bob", Desk.class).setNext(decision.promise().as(Desk.class)));
+        slow = bob.next();
+    }
+
+    @Test
+    void savedWaitsForItAndOtherCallsDoNot() {
+        Promise<Integer> held = client.once("key", () -> slow.note(1));
+        CompletableFuture<Void> saved = client.saved();
+
+        assertThat(client.await(bob.note(1))).isOne();
+        assertThat(client.await(client.once("other", () -> find("cy").note(1)))).isOne();
+        assertThat(saved).isNotDone();
+        resolve();
+        assertThat(client.await(held)).isOne();
+        assertThat(saved).isCompleted();
+    }
+
+    @Test
+    void aLaterCallMayDecideThePromiseThatItWaitsFor() {
+        Promise<Long> code = find("bob").pending();
+        Promise<Long> echo = client.once("key", () -> find("cy").echo(code));
+
+        var _ = find("bob").decide(7);
+
+        assertThat(client.await(echo)).isEqualTo(7);
+    }
+
+    @Test
+    void callsOnWhatItOnlyPassesDoNotWait() {
+        var _ = client.once("key", () -> slow.setNext(cy));
+
+        assertThat(client.await(cy.note(1))).isOne();
+    }
+
+    @Test
+    void callsOnTheValueOfOneTargetFollowItWhileAnotherIsUnresolved() {
+        Desk promise = find("cy");
+        var _ = noteAtBoth(promise);
+
+        Promise<Integer> second = client.await(promise).note(2);
+        resolve();
+
+        assertThat(client.await(second)).isEqualTo(2);
+    }
+
+    @Test
+    void directoryCallsTakeEffectInTheOrderSent() {
+        var _ = client.once("key", () -> client.create("dee", Desk.class, Blueprint.of(Desk.Saved.class)).setNext(slow));
+        Desk found = find("dee");
+        var listed = client.list("dee", "", 10);
+        resolve();
+
+        assertThat(client.await(found.note(1))).isOne();
+        assertThat(client.await(listed)).hasSize(1);
+    }
+
+    @Test
+    void anEndFollowsAHeldLookup() {
+        Desk found = client.once("key", () -> {
+            slow.tell(1);
+            return find("cy");
+        });
+        Promise<Void> ended = client.end("cy");
+        resolve();
+
+        assertThat(client.await(found)).isEqualTo(cy);
+        client.await(ended);
+    }
+
+    @Test
+    void whatItUsesCanBeReleasedMeanwhile() {
+        Promise<Void> result = client.once("key", () -> slow.setNext(cy));
+        client.release(cy);
+        client.release(slow);
+        client.release(result);
+        resolve();
+        client.awaitSaved();
+        world.settle();
+
+        assertThat(operator.await(annsDesk.next())).isEqualTo(operator.await(operator.lookup("cy", Desk.class)));
+    }
+
+    @Test
+    void aTargetThatIsReleasedAndFoundAgainKeepsItsOrder() {
+        var _ = noteAtBoth(cy);
+        client.release(cy);
+
+        Desk again = client.await(find("cy"));
+        again.tell(2);
+        resolve();
+        client.awaitSaved();
+
+        assertThat(client.await(again.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void itIsSentThoughItsPromiseFails() {
+        Promise<Void> passing = client.once("passing", () -> cy.setNext(slow));
+        Promise<Integer> calling = client.once("calling", () -> slow.note(1));
+
+        decision.resolver().reject(new Refusal("no"));
+
+        client.await(passing);
+        assertFails(() -> client.await(calling), NOT_RUN, "Refusal");
+        assertFails(() -> client.await(client.once("passing", () -> cy.setNext(bob))), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    void aPromiseThatTheBlockDecidesIsNotWaitedFor() {
+        Promise<Integer> own = client.once("own", () -> {
+            Deferred<Desk> desk = client.newPromise();
+            desk.resolver().resolve(cy);
+            return desk.promise().as(Desk.class).note(1);
+        });
+        assertThat(client.await(own)).isOne();
+
+        var stage = CompletableFuture.completedFuture(cy);
+        assertThat(client.await(client.once("stage", () -> client.promise(stage).as(Desk.class).note(2))))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void closeWaitsForIt() {
+        var _ = client.once("key", () -> slow.note(1));
+        world.after(Duration.ofSeconds(5), () -> decision.resolver().resolve(annsDesk));
+
+        client.close();
+        world.settle();
+
+        assertThat(operator.await(annsDesk.notes())).containsExactly(1L);
+    }
+
+    @Test
+    void closeSaysThatItWasNeverSaved() {
+        Promise<Integer> held = client.once("key", () -> slow.note(1));
+        Promise<Integer> behind = slow.note(2);
+
+        assertFails(client::close, UNKNOWN, "NotSaved");
+        assertFails(held::get, UNKNOWN, "ClientClosed");
+        assertFails(behind::get, NOT_RUN, "ClientClosed");
+    }
+
+    private Promise<Integer> noteAtBoth(Desk desk) {
+        return client.once("key", () -> {
+            desk.tell(1);
+            return slow.note(1);
+        });
+    }
+
+    private void resolve() {
+        world.run(Duration.ofSeconds(2));
+        decision.resolver().resolve(annsDesk);
+    }
+
+    private Desk find(String name) {
+        return client.lookup(name, Desk.class);
+    }
+}
