@@ -230,9 +230,22 @@ public final class Client implements Directory, AutoCloseable {
         return call;
     }
 
-    /** A promise that can be passed on now, and decided later. It breaks if this client ends first. */
+    /**
+     * A promise that can be passed on now, and decided later. It breaks if this client ends first. Its type is that of the
+     * parameter as which its resolver is first passed. Until then the resolver is refused in a blueprint or a result.
+     */
     public <T extends @Nullable Object> Deferred<T> newPromise() {
-        return offers.newPromise();
+        return offers.newPromise(null);
+    }
+
+    /** As {@link #newPromise()}, with a stated type, so that its resolver can go anywhere. */
+    public <T> Deferred<T> newPromise(Class<T> type) {
+        return offers.newPromise(type);
+    }
+
+    /** As {@link #newPromise(Class)}, for a generic type. */
+    public <T extends @Nullable Object> Deferred<T> newPromise(TypeToken<T> type) {
+        return offers.newPromise(type.type);
     }
 
     /**

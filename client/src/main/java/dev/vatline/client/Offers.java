@@ -10,6 +10,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.RemoteType;
 import java.lang.reflect.Proxy;
+import java.lang.reflect.Type;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -62,21 +63,22 @@ final class Offers {
         return References.proxy(labelled.firstEntry().getValue().handleOrNew(scope.holdings), type);
     }
 
-    <T extends @Nullable Object> Deferred<T> newPromise() {
+    <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type) {
         Held promise = scope.holdings.make(Names.Kind.PROMISE);
         Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
         promise.isOwn = true;
         resolver.isOwn = true;
         promise.resolverName = resolver.name();
+        Deferred<T> deferred = References.deferred(promise, resolver, type);
         if (scope.caller().block == null) {
             scope.pace();
         }
         scope.submit(new Draft(scope.caller()).add(new Draft.MakePromise(promise, resolver)));
-        return References.deferred(promise, resolver);
+        return deferred;
     }
 
     <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
-        Deferred<T> deferred = newPromise();
+        Deferred<T> deferred = newPromise(null);
         CompletableFuture<Void> decided = new CompletableFuture<>();
         Held promise = scope.own(Objects.requireNonNull(References.handleOf(deferred.promise())));
         promise.decided = decided;

@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known of the value of a promise that a client made. Java erases that type, so it is learnt from the promise's
+ * What is known of the value of a promise that a client made. Java erases that type, so unless it is stated it is learnt from the promise's
  * resolver: from the parameter that it is passed as, or from the value that it is given.
  */
 final class LearnedType {
@@ -20,6 +20,7 @@ final class LearnedType {
     private record Given(Object value, Outcome sent) {}
 
     private volatile Shape shape = Scalar.ANY;
+    private volatile boolean isDeclared;
     private volatile @Nullable Given given;
 
     /** Tells each resolver in a value the type that it is declared with. The value must have been written. */
@@ -51,7 +52,12 @@ final class LearnedType {
         return shape;
     }
 
+    boolean isDeclared() {
+        return isDeclared;
+    }
+
     synchronized void declaredAs(Shape declared) {
+        isDeclared = true;
         if (shape == Scalar.ANY) {
             shape = declared;
         }

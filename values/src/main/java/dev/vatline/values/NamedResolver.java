@@ -28,6 +28,11 @@ final class NamedResolver<T extends @Nullable Object> implements Resolver<T> {
         }
     }
 
+    /** Whether a client made it, and does not know how to read its promise. */
+    boolean lacksType() {
+        return type != null && !type.isDeclared();
+    }
+
     NameHandle handle() {
         return handle;
     }

@@ -35,9 +35,13 @@ public final class References {
         return new NamedResolver<>(handle);
     }
 
-    /** A promise whose type is learnt from the use of its resolver. */
-    public static <T extends @Nullable Object> Deferred<T> deferred(NameHandle promise, NameHandle resolver) {
+    /** @param valueType null if it is to be learnt from the use of the resolver */
+    public static <T extends @Nullable Object> Deferred<T> deferred(
+            NameHandle promise, NameHandle resolver, @Nullable Type valueType) {
         var type = new LearnedType();
+        if (valueType != null) {
+            type.declaredAs(Shapes.of(valueType));
+        }
         return new Deferred<T>(new NamedPromise<T>(promise, type), new NamedResolver<T>(resolver, type));
     }
 

@@ -45,6 +45,7 @@ public final class ValueWriter {
     private @Nullable KeptComponents kept;
     private boolean keepsSharing;
     private boolean isSent;
+    private boolean isCall;
     private @Nullable Repeats repeats;
 
     private ValueWriter(Scope scope, CborWriter out) {
@@ -84,6 +85,19 @@ public final class ValueWriter {
     /** Says that the value is a message or a result, which nothing checks against a declared type. */
     void expectSent() {
         isSent = true;
+    }
+
+    /** Says that the value is a call, whose parameters give its resolvers their types. */
+    void expectCall() {
+        isCall = true;
+    }
+
+    private void resolver(NamedResolver<?> resolver) {
+        if (!isCall && resolver.lacksType()) {
+            throw ValueException.unsupported(
+                    "a resolver in a blueprint or a result needs a type: make it with newPromise(Type.class)");
+        }
+        reference(resolver.handle());
     }
 
     /** What has been noted since {@link #keepSharing}, or null if there was nothing to note. */
@@ -182,7 +196,7 @@ public final class ValueWriter {
             case Boolean flag -> out.single(flag ? Cbor.TRUE : Cbor.FALSE);
             case Ready.Fulfilled<?> promise -> settled(promise.value());
             case Remote remote -> reference(References.exported(remote, scope));
-            case NamedResolver<?> resolver -> reference(resolver.handle());
+            case NamedResolver<?> resolver -> resolver(resolver);
             case Record record -> compound(record);
             case Enum<?> constant -> EnumShape.of(constant.getDeclaringClass()).write(constant, this);
             case Collection<?> items -> compound(items);

@@ -45,12 +45,22 @@ public final class Values {
     /** A message: a list of the method's name and its arguments. */
     public static Value message(String method, List<?> arguments, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            out.expectSent();
-            out.startList(1 + arguments.size());
-            out.value(method);
-            arguments.forEach(out::value);
-            out.endList();
+            out.expectCall();
+            writeMessage(method, arguments, out);
         });
+    }
+
+    /** A message for a constructor, whose parameters its sender does not know. */
+    public static Value construction(String name, List<?> arguments, Scope scope) {
+        return ValueWriter.write(scope, out -> writeMessage(name, arguments, out));
+    }
+
+    private static void writeMessage(String method, List<?> arguments, ValueWriter out) {
+        out.expectSent();
+        out.startList(1 + arguments.size());
+        out.value(method);
+        arguments.forEach(out::value);
+        out.endList();
     }
 
     /** The method that a message names, or "?" if it is malformed. Its arguments are not read. */

@@ -10,6 +10,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.client.Client;
+import dev.vatline.client.TypeToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client reads a promise that it made itself as the type that it was made with. */
 class OwnPromiseTypesTest extends ClientTestBase {
@@ -36,6 +36,10 @@ class OwnPromiseTypesTest extends ClientTestBase {
         Promise<Void> days(Resolver<List<Integer>> days);
 
         Promise<Void> fill(Order order);
+    }
+
+    interface Diary extends Remote {
+        Promise<Resolver<List<Integer>>> open();
     }
 
     static final class SavedTeller extends Durable<Void> implements Teller {
@@ -154,13 +158,34 @@ class OwnPromiseTypesTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail("a blueprint's arguments have no declared types in the client")
-    void andWhenAConstructorDoes() {
-        Deferred<Integer> opened = client.newPromise();
+    void aConstructorResolvesItAsItsStatedType() {
+        Deferred<Integer> opened = client.newPromise(Integer.class);
 
         var _ = client.create("other", Teller.class, Blueprint.of(SavedTeller.class, opened.resolver()));
 
         Object value = client.await(opened.promise());
         assertThat(value).isEqualTo(1);
+    }
+
+    @Test
+    void aResolverInAResultKeepsItsStatedType() {
+        Deferred<List<Integer>> days = client.newPromise(new TypeToken<List<Integer>>() {});
+        Diary diary = client.export(Diary.class, () -> Promise.of(days.resolver()));
+
+        client.await(diary.open()).resolve(List.of(1, 15));
+
+        assertThat(client.await(days.promise())).isEqualTo(List.of(1, 15));
+    }
+
+    @Test
+    void aResolverWithNoTypeIsRefusedInABlueprintOrAResult() {
+        Deferred<List<Integer>> days = client.newPromise();
+        Diary diary = client.export(Diary.class, () -> Promise.of(days.resolver()));
+        Deferred<Resolver<List<Integer>>> outer = client.newPromise();
+
+        assertThatThrownBy(() -> client.create("other", Teller.class, Blueprint.of(SavedTeller.class, days.resolver())))
+                .hasMessageContaining("newPromise(Type.class)");
+        assertThatThrownBy(() -> client.await(diary.open())).hasMessageContaining("newPromise(Type.class)");
+        assertThatThrownBy(() -> outer.resolver().resolve(days.resolver())).hasMessageContaining("newPromise(Type.class)");
     }
 }

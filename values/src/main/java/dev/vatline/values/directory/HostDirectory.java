@@ -82,7 +82,7 @@ public final class HostDirectory implements Directory {
                     Objects.requireNonNullElse(blueprint.program(), ownProgram),
                     blueprint.className(),
                     type == Remote.class ? Optional.empty() : Optional.of(SavedNames.ofInterface(type)),
-                    Packed.of(Values.message(Order.CONSTRUCTOR, blueprint.arguments(), scope), scope),
+                    Packed.of(Values.construction(Order.CONSTRUCTOR, blueprint.arguments(), scope), scope),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.InRegion in ? in.region() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.Beside beside ? beside.vat() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.OnKernel on ? on.kernel() : null));
