@@ -54,8 +54,7 @@ final class Fingerprinter {
         } else if (step instanceof Draft.Resolve resolve) {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
-                case Outcome.Data(Value value) ->
-                    add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
+                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->

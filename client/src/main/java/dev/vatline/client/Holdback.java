@@ -126,7 +126,8 @@ final class Holdback {
                 sendOn(waiting, reference);
                 sendOn(waiting, promise);
             }
-            case Draft.Offer offer when offer.label() != null -> {
+            case Draft.Offer offer
+            when offer.label() != null -> {
                 // A label changes how an object counts in a fingerprint.
                 queue(waiting, new Uses(offer.object().name()));
                 sendOn(waiting, offer.object());

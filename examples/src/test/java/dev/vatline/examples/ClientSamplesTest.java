@@ -83,7 +83,8 @@ class ClientSamplesTest {
         client.await(bank.open("ann").deposit(500));
         int id = 7;
         for (int attempt = 0; attempt < 2; attempt++) {
-            Promise<Long> left = client.once("payment-" + id, () -> bank.account("ann").pay(bank.account("bob"), 200));
+            Promise<Long> left =
+                    client.once("payment-" + id, () -> bank.account("ann").pay(bank.account("bob"), 200));
 
             assertThat(client.await(left)).isEqualTo(300);
         }

@@ -181,11 +181,7 @@ class FormatsTest {
         List<FromClient> messages = List.of(
                 new FromClient.Attach("session", true, -3, false, 4, 5),
                 new FromClient.Request(
-                        5,
-                        acts,
-                        new FromClient.Once(
-                                "key", PROMISE, new Fingerprint(-5, 6, true)),
-                        TRACE),
+                        5, acts, new FromClient.Once("key", PROMISE, new Fingerprint(-5, 6, true)), TRACE),
                 new FromClient.Acknowledge(6),
                 new FromClient.Leave());
 

@@ -1,6 +1,7 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Promise;
+import dev.vatline.api.spi.Ready;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,11 @@ public record Packed(byte[] bytes, List<Promise<?>> references) {
     public Value unpack(Scope scope) {
         long[] names = new long[references.size()];
         for (int i = 0; i < names.length; i++) {
-            names[i] = scope.mention(References.exported(references.get(i), scope));
+            // A resolver is read as a promise that has settled to it.
+            names[i] = scope.mention(
+                    references.get(i) instanceof Ready.Fulfilled<?>(NamedResolver<?> resolver)
+                            ? resolver.handle()
+                            : References.exported(references.get(i), scope));
         }
         return new Value(bytes, names);
     }

@@ -143,7 +143,9 @@ public final class Requests {
         for (Act act : request.acts()) {
             if (act instanceof Act.Send send && send.result() == Names.NONE) {
                 hasOneWayCall = true;
-            } else if (act instanceof Act.Send send && Names.isPromise(send.result()) && rights.isFresh(send.result())) {
+            } else if (act instanceof Act.Send send
+                    && Names.isPromise(send.result())
+                    && rights.isFresh(send.result())) {
                 results.add(send.result());
             } else if (act instanceof Act.Keep(long name) && results.contains(name)) {
                 if (events.kept(session, name) == 0) {

@@ -24,7 +24,8 @@ class HeldRequestsTest extends ClientTestBase {
     private final Desk slow;
 
     HeldRequestsTest() {
-        operator.await(operator.lookup("bob", Desk.class).setNext(decision.promise().as(Desk.class)));
+        operator.await(
+                operator.lookup("bob", Desk.class).setNext(decision.promise().as(Desk.class)));
         slow = bob.next();
     }
 
@@ -71,7 +72,10 @@ class HeldRequestsTest extends ClientTestBase {
 
     @Test
     void directoryCallsTakeEffectInTheOrderSent() {
-        var _ = client.once("key", () -> client.create("dee", Desk.class, Blueprint.of(Desk.Saved.class)).setNext(slow));
+        var _ = client.once(
+                "key",
+                () -> client.create("dee", Desk.class, Blueprint.of(Desk.Saved.class))
+                        .setNext(slow));
         Desk found = find("dee");
         var listed = client.list("dee", "", 10);
         resolve();
@@ -141,7 +145,8 @@ class HeldRequestsTest extends ClientTestBase {
         assertThat(client.await(own)).isOne();
 
         var stage = CompletableFuture.completedFuture(cy);
-        assertThat(client.await(client.once("stage", () -> client.promise(stage).as(Desk.class).note(2))))
+        assertThat(client.await(client.once(
+                        "stage", () -> client.promise(stage).as(Desk.class).note(2))))
                 .isEqualTo(2);
     }
 

@@ -7,7 +7,6 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
-import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
@@ -221,7 +220,8 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     @ParameterizedTest
     @EnumSource
     void aVatThatIsGivenTheTargetFollowsAFirstCallThatIsStillOnItsWay(Way way) {
-        operator.await(operator.create("far", Teller.class, Blueprint.of(Clerk.class).onKernel(SOUTH)));
+        operator.await(
+                operator.create("far", Teller.class, Blueprint.of(Clerk.class).onKernel(SOUTH)));
         Desk promise = find("bob").next();
         resolveLate();
         Desk object = client.await(promise);
@@ -238,7 +238,8 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
         Desk again = held(way, client.once("desk", () -> find("ann")));
         Promise<Integer> first = client.once("first", () -> again.note(1));
-        Promise<Integer> second = client.once("teller", () -> client.lookup("far", Teller.class)).noteAt(again, 2);
+        Promise<Integer> second =
+                client.once("teller", () -> client.lookup("far", Teller.class)).noteAt(again, 2);
         client.awaitSaved();
 
         assertThat(first.isSettled()).isFalse();

@@ -161,7 +161,7 @@ class OwnPromiseTypesTest extends ClientTestBase {
     void aConstructorResolvesItAsItsStatedType() {
         Deferred<Integer> opened = client.newPromise(Integer.class);
 
-        var _ = client.create("other", Teller.class, Blueprint.of(SavedTeller.class, opened.resolver()));
+        client.await(client.create("other", Teller.class, Blueprint.of(SavedTeller.class, opened.resolver())));
 
         Object value = client.await(opened.promise());
         assertThat(value).isEqualTo(1);
@@ -186,6 +186,7 @@ class OwnPromiseTypesTest extends ClientTestBase {
         assertThatThrownBy(() -> client.create("other", Teller.class, Blueprint.of(SavedTeller.class, days.resolver())))
                 .hasMessageContaining("newPromise(Type.class)");
         assertThatThrownBy(() -> client.await(diary.open())).hasMessageContaining("newPromise(Type.class)");
-        assertThatThrownBy(() -> outer.resolver().resolve(days.resolver())).hasMessageContaining("newPromise(Type.class)");
+        assertThatThrownBy(() -> outer.resolver().resolve(days.resolver()))
+                .hasMessageContaining("newPromise(Type.class)");
     }
 }

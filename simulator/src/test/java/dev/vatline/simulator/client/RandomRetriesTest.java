@@ -57,7 +57,8 @@ class RandomRetriesTest extends ClientTestBase {
             client = process.restart();
         }
 
-        List<Integer> places = replay(notes).stream().map(result -> client.await(result)).toList();
+        List<Integer> places =
+                replay(notes).stream().map(result -> client.await(result)).toList();
 
         for (int desk = 0; desk < DESKS; desk++) {
             check(desk, notes, places);
@@ -85,7 +86,8 @@ class RandomRetriesTest extends ClientTestBase {
             return client.lookup("desk " + desk, Desk.class);
         }
         Deferred<Desk> late = operator.newPromise();
-        operator.await(operator.lookup("guide " + desk, Desk.class).setNext(late.promise().as(Desk.class)));
+        operator.await(operator.lookup("guide " + desk, Desk.class)
+                .setNext(late.promise().as(Desk.class)));
         world.after(
                 Duration.ofMillis(random.nextInt(700)),
                 () -> late.resolver().resolve(operator.lookup("desk " + desk, Desk.class)));
@@ -104,13 +106,17 @@ class RandomRetriesTest extends ClientTestBase {
     }
 
     private void check(int desk, List<Note> notes, List<Integer> places) {
-        List<Long> noted = operator.await(operator.lookup("desk " + desk, Desk.class).notes());
+        List<Long> noted =
+                operator.await(operator.lookup("desk " + desk, Desk.class).notes());
         List<Note> sent = notes.stream().filter(note -> note.desk == desk).toList();
         assertThat(noted).hasSameSizeAs(sent);
         int lastDirect = 0;
         for (Note note : sent) {
             int place = noted.indexOf(note.number) + 1;
-            assertThat(place).as("%s in %s", note, noted).isEqualTo(places.get((int) note.number)).isGreaterThan(lastDirect);
+            assertThat(place)
+                    .as("%s in %s", note, noted)
+                    .isEqualTo(places.get((int) note.number))
+                    .isGreaterThan(lastDirect);
             lastDirect = note.isPassed ? lastDirect : place;
         }
     }

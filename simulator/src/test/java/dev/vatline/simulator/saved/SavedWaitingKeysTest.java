@@ -91,8 +91,10 @@ class SavedWaitingKeysTest {
             Client client = open(cluster);
             Diary ann = client.lookup("ann", Diary.class);
             Diary bob = client.lookup("bob", Diary.class);
-            assertThat(client.await(client.once("direct", () -> bob.note("direct")))).isOne();
-            assertThat(client.await(client.once("looked up", () -> bob.note("looked up")))).isEqualTo(2);
+            assertThat(client.await(client.once("direct", () -> bob.note("direct"))))
+                    .isOne();
+            assertThat(client.await(client.once("looked up", () -> bob.note("looked up"))))
+                    .isEqualTo(2);
             assertUnknown(client, client.once("looked up", () -> ann.note("looked up")));
             assertUnknown(client, client.once("first", () -> ann.note("first")));
             assertUnknown(client, client.once("third", () -> ann.note("third")));
@@ -100,8 +102,10 @@ class SavedWaitingKeysTest {
             bob.decide(ann);
             cluster.settle();
 
-            assertThat(client.await(client.once("first", () -> ann.note("first")))).isOne();
-            assertThat(client.await(client.once("third", () -> ann.note("third")))).isEqualTo(3);
+            assertThat(client.await(client.once("first", () -> ann.note("first"))))
+                    .isOne();
+            assertThat(client.await(client.once("third", () -> ann.note("third"))))
+                    .isEqualTo(3);
             assertThat(client.await(net(client, ann, bob))).isEqualTo(3);
             assertUnknown(client, client.once("first", () -> bob.note("first")));
             assertThat(client.await(ann.lines())).containsExactly("first", "second", "third");
@@ -120,8 +124,10 @@ class SavedWaitingKeysTest {
     static void leaveWork(Path data) {
         try (var cluster = SavedCluster.lone(data, WRITTEN)) {
             Client first = open(cluster);
-            first.await(first.create("ann", Diary.class, Blueprint.of(Pages.class).onKernel(0)));
-            Diary bob = first.await(first.create("bob", Diary.class, Blueprint.of(Pages.class).onKernel(1)));
+            first.await(
+                    first.create("ann", Diary.class, Blueprint.of(Pages.class).onKernel(0)));
+            Diary bob = first.await(
+                    first.create("bob", Diary.class, Blueprint.of(Pages.class).onKernel(1)));
             first.await(first.once("direct", () -> bob.note("direct")));
             Diary found = first.lookup("bob", Diary.class);
             first.await(first.once("looked up", () -> found.note("looked up")));
