@@ -6,6 +6,7 @@ import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.map.MapLeader;
+import java.util.Arrays;
 import java.util.List;
 
 /** Takes a group's rows through the migrations that they lack. How far it has come is one of those rows. */
@@ -55,6 +56,11 @@ public final class GroupMigrator {
         return Migrations.obstacles().stream()
                 .flatMap(obstacle -> obstacle.inKernel(group).stream())
                 .toList();
+    }
+
+    /** Whether a row says how far its group has come. Even a new kernel has that before it is opened. */
+    public static boolean isProgress(byte[] key) {
+        return Arrays.equals(key, PROGRESS_KEY);
     }
 
     public boolean isDone() {

@@ -3,6 +3,7 @@ package dev.vatline.simulator.random;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Restored;
+import dev.vatline.node.migration.GroupMigrator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DigestedRows implements Rows {
     private static final byte[] DIGEST_KEY = {Recorder.SPACE + 1};
-    /** The one row that no leader writes. */
+    /** No open kernel writes this row, nor that of the migrations' progress. */
     private static final byte[] RESTORED_KEY = Restored.row(0).key();
 
     private static final int MOST_ROWS = 1_000_000;
@@ -83,7 +84,7 @@ final class DigestedRows implements Rows {
     }
 
     private static long hash(byte[] key, byte @Nullable [] value) {
-        return value == null || Arrays.equals(key, RESTORED_KEY)
+        return value == null || Arrays.equals(key, RESTORED_KEY) || GroupMigrator.isProgress(key)
                 ? 0
                 : (2L * Arrays.hashCode(key) + 1) * (Arrays.hashCode(value) + (1L << 32));
     }
