@@ -109,7 +109,6 @@ final class Operator {
         }
         if (has(Chore.MOVE_VATS) && setting.seed() % 2 == 1) {
             retiring = new RetiringOperator(world, admin(), setting.seed());
-            // A merge can only be abandoned whole, so it must not join a lost region to one that survives.
             retiring.start(setting.temperament().spanMillis(), has(Chore.ABANDON));
         }
         SimulatedNode dead = returning;

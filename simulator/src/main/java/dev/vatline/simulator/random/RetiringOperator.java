@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
-/** Retires random kernels of a run, into any region. A later one may be the heir of an earlier one. */
+/** Retires random kernels of a run, into any region, and reopens some. A later one may be the heir of an earlier one. */
 final class RetiringOperator {
     private static final int MOST_KERNELS = 3;
     private static final int EMPTYING_ROUNDS = 5;
@@ -32,24 +32,33 @@ final class RetiringOperator {
         dice = new SplittableRandom(seed * 53);
     }
 
-    /** The requests are spread over about the span. */
-    void start(long spanMillis, boolean staysInRegion) {
+    /**
+     * The requests are spread over about the span.
+     *
+     * @param losesRegions whether any region but the east may be lost, so that the east's clients must stay there
+     */
+    void start(long spanMillis, boolean losesRegions) {
         List<Seat> staying = new ArrayList<>(world.map().liveKernels());
         long atMillis = 0;
         for (int count = dice.nextInt(1, MOST_KERNELS + 1); count > 0 && staying.size() > 1; count--) {
             Seat seat = staying.remove(dice.nextInt(staying.size()));
-            String region = staysInRegion
-                    ? ""
-                    : staying.get(dice.nextInt(staying.size())).region();
+            String region = staying.get(dice.nextInt(staying.size())).region();
             atMillis += dice.nextLong(spanMillis / 2 + 1);
-            CompletableFuture<AdminReply> answer = new CompletableFuture<>();
-            unanswered.add(answer);
-            world.after(Duration.ofMillis(atMillis), () -> {
-                Amendment retire = new Amendment.Retire(List.of(seat.kernel()), region);
-                world.trace().note("the operator asks for " + retire);
-                var _ = admin.ask(new AdminRequest.Amend(retire), PATIENCE).thenAccept(answer::complete);
-            });
+            List<Integer> kernel = List.of(seat.kernel());
+            askAt(atMillis, new Amendment.Retire(kernel, losesRegions && !region.equals("east") ? "" : region));
+            if (dice.nextInt(3) == 0) {
+                askAt(atMillis + dice.nextLong(spanMillis + 1), new Amendment.Keep(kernel));
+            }
         }
+    }
+
+    private void askAt(long millis, Amendment amendment) {
+        CompletableFuture<AdminReply> answer = new CompletableFuture<>();
+        unanswered.add(answer);
+        world.after(Duration.ofMillis(millis), () -> {
+            world.trace().note("the operator asks for " + amendment);
+            var _ = admin.ask(new AdminRequest.Amend(amendment), PATIENCE).thenAccept(answer::complete);
+        });
     }
 
     /** A request is rightly refused if the kernel has been abandoned, or no other would be left in the region. */

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
 import dev.vatline.platform.wire.ClusterMap;
@@ -24,6 +25,11 @@ final class VatMover {
     private static final Set<String> EXCUSES =
             Set.of("NoSuchVat", "MoveFailed", "ConnectionCut", "Abandoned", "Stranded", "NoSuchPlace");
 
+    /** A node keeps each version of the map for longer than this. */
+    private static final Duration MAP_POLL = Duration.ofMillis(5);
+
+    private record Target(int kernel, Set<Integer> allowed) {}
+
     private final World world;
     private final Client client;
     private final SplittableRandom dice;
@@ -31,6 +37,10 @@ final class VatMover {
     private final boolean persists;
     private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
     private final Map<String, Set<Integer>> destinations = new HashMap<>();
+    
+    /** For each vat that is being moved, the kernel that was asked for and those where it may end. */
+    private final Map<String, Target> targets = new HashMap<>();
+
     private boolean isFinishing;
 
     /** @param persists whether it goes on after a failure, and follows the map as kernels come and go */
@@ -47,7 +57,8 @@ final class VatMover {
         for (int vat = 0; vat < vats; vat++) {
             unfinished.add(new CompletableFuture<>());
             moveSoon("v" + vat, unfinished.getLast());
-        }
+}
+watchMaps();
     }
 
     /** By vat: every kernel that it may have moved to. */
@@ -70,6 +81,22 @@ final class VatMover {
         return choices.get(dice.nextInt(choices.size()));
     }
 
+    private void watchMaps() {
+        targets.values().forEach(this::allow);
+        if (!unfinished.stream().allMatch(CompletableFuture::isDone)) {
+            world.after(MAP_POLL, this::watchMaps);
+        }
+    }
+
+    /** A move ends in the kernel that was asked for, or in its heir if it is retired, by a map that some node has meanwhile. */
+    private void allow(Target target) {
+        for (SimulatedNode node : world.nodes()) {
+            if (node.isUp()) {
+                target.allowed.add(node.charter().map().destinationOf(target.kernel));
+            }
+        }
+    }
+
     private void moveSoon(String vat, CompletableFuture<Void> done) {
         world.after(
                 Duration.ofMillis(dice.nextInt(persists ? LONGEST_PERSISTENT_REST_MILLIS : LONGEST_REST_MILLIS)),
@@ -79,8 +106,13 @@ final class VatMover {
                         return;
                     }
                     int kernel = persists ? anyKernelFor(vat) : dice.nextInt(kernels);
+Target target = new Target(kernel, new HashSet<>());
+targets.put(vat, target);
+allow(target);
                     var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
                             .whenComplete((entry, error) -> {
+targets.remove(vat);
+allow(target);
                                 world.trace()
                                         .note("moving " + vat + " to kernel " + kernel + " gives "
                                                 + (error == null ? entry : error));
@@ -88,12 +120,10 @@ final class VatMover {
                                         && refusal.type().equals("MoveFailed"))) {
                                     destinations
                                             .computeIfAbsent(vat, _ -> new HashSet<>())
-                                            .add(kernel);
+                                            .addAll(target.allowed);
                                 }
                                 if (error == null
-                                        && (entry.kernel() == kernel
-                                                || world.map().isReplaced(kernel)
-                                                || world.map().isAbandoned(kernel))) {
+                                        && target.allowed.contains(entry.kernel())) {
                                     moveSoon(vat, done);
                                 } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
                                     if (persists) {
@@ -102,7 +132,7 @@ final class VatMover {
                                         done.complete(null);
                                     }
                                 } else {
-                                    done.completeExceptionally(new AssertionError("a move gave " + entry, error));
+                                    done.completeExceptionally(new AssertionError("a move to " + target + " gave " + entry, error));
                                 }
                             });
                 });
