@@ -298,7 +298,7 @@ final class Machine implements Kernel {
 
     @Override
     public void alias(int kernel, int heir, boolean hasStranded) {
-        protocol.links.alias(kernel, heir, hasStranded);
+        protocol.aliases.add(kernel, heir, hasStranded);
         protocol.retirement.notePassed(kernel);
     }
 

@@ -117,9 +117,6 @@ public final class GraphScan {
                     REDIRECTS,
                     LAST_BREAK,
                     ALIASES,
-                    MERGE,
-                    AWAITED_KERNELS,
-                    EARLY_ALARMS,
                     TIED_ALARMS,
                     VATS_AHEAD -> List.of();
         };

@@ -7,7 +7,6 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Fence;
-import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -16,23 +15,14 @@ import java.util.List;
 /** Merges references that have arrived into a c-list, which has one entry for each name however often it comes. */
 public final class Adoption {
     private final int self;
-    private final Links links;
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Shortening shortening;
     private final Loops loops;
 
-    public Adoption(
-            Store store,
-            Links links,
-            Handles handles,
-            CLists clists,
-            Transit transit,
-            Shortening shortening,
-            Loops loops) {
+    public Adoption(Store store, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops) {
         this.self = store.kernel();
-        this.links = links;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
@@ -102,7 +92,7 @@ public final class Adoption {
     }
 
     private void adopt(long holder, Copy.OfPromise copy) {
-        Handle arrived = Handle.of(copy);
+        Handle arrived = handles.open(Handle.of(copy));
         Entry entry = clists.edit(holder, copy.name());
         if (entry == null) {
             entry = clists.add(holder, arrived);
@@ -110,9 +100,6 @@ public final class Adoption {
             entry.inherit(holder, copy.past(), true);
             transit.own(copy.ticket(), holder, copy.name());
         } else if (entry.outcome != null) {
-            if (entry.lastFrame > links.passed(entry.handle.home)) {
-                handles.align(entry.handle, arrived);
-            }
             Entry late = new Entry(arrived);
             late.ticket = copy.ticket();
             if (entry.inherit(holder, copy.past(), false)) {
@@ -121,7 +108,6 @@ public final class Adoption {
             entry.lastFrame = shortening.leaveOldPath(holder, late, entry.outcome, false);
             entry.handle.home = arrived.home;
         } else {
-            handles.align(entry.handle, arrived);
             if (entry.inherit(holder, copy.past(), false)) {
                 handles.follow(entry.handle, arrived.fence());
             }

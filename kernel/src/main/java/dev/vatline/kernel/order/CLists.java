@@ -40,7 +40,7 @@ public final class CLists {
     public CLists(Store store, Handles handles) {
         this.store = store;
         this.handles = handles;
-        entries = store.table(Space.ENTRIES, Entry::write, Entry::read);
+        entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
                 (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),
@@ -148,7 +148,7 @@ public final class CLists {
     Entry adopt(long holder, Copy.OfObject copy) {
         Entry entry = entries.edit(holder, copy.name());
         if (entry == null) {
-            entry = add(holder, new Handle(copy.name(), copy.home(), Fence.NONE, 0));
+            entry = add(holder, handles.open(new Handle(copy.name(), copy.home(), Fence.NONE, 0)));
             handles.restoreStranded(holder, entry);
         } else if (entry.mentions == 0) {
             doubt(holder, copy.name());

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
@@ -62,7 +63,6 @@ public final class Handles {
 
     /** Takes the next position through a handle. */
     Envelope post(Handle handle, Order order) {
-        turnToHeir(handle);
         handle.prune(links);
         Envelope envelope = links.post(handle.home, handle.followed(), order != Order.LAZY);
         if (order == Order.FENCED) {
@@ -83,7 +83,7 @@ public final class Handles {
     }
 
     boolean isAtHome(Handle handle) {
-        return aliases.of(handle.home) == self;
+        return handle.home == self;
     }
 
     /** Whether an object's handle is known to follow a frame that is lost or stranded. */
@@ -192,7 +192,6 @@ public final class Handles {
 
     /** Turns a handle to where its object was last heard to be. It must have weight. */
     void steer(Handle handle) {
-        turnToHeir(handle);
         int home = homes.hint(handle.name);
         if (home != Homes.NOWHERE && !abandonments.has(home)) {
             redirect(handle, home);
@@ -209,7 +208,7 @@ public final class Handles {
         if (!(copy instanceof Copy.OfObject object) || !abandonments.has(object.home())) {
             return copy;
         }
-        Handle handle = Handle.of(object);
+        Handle handle = open(Handle.of(object));
         steer(handle);
         return new Copy.OfObject(handle.name, handle.home, handle.weight, handle.fence());
     }
@@ -251,17 +250,16 @@ public final class Handles {
 
     /** Brings a handle and a copy to one home, and returns the copy's fence there. The wrong one would only cost a detour. */
     private long[] reconcile(Handle handle, Copy.OfObject copy) {
-        Handle arrived = Handle.of(copy);
-        if (Names.kind(handle.name) == Names.Kind.RESOLVER) {
-            align(handle, arrived);
+        Handle arrived = open(Handle.of(copy));
+        if (arrived.home == handle.home || Names.kind(handle.name) == Names.Kind.RESOLVER) {
             return arrived.fence();
         }
         int home = homes.hint(handle.name);
         if (home == Homes.NOWHERE) {
-            home = copy.home() == self || copy.home() != Names.maker(copy.name()) ? copy.home() : handle.home;
+            home = arrived.home == self || arrived.home != homes.makerOf(copy.name()) ? arrived.home : handle.home;
         }
         if (abandonments.has(home)) {
-            home = abandonments.has(handle.home) ? copy.home() : handle.home;
+            home = abandonments.has(handle.home) ? arrived.home : handle.home;
         }
         redirect(arrived, home);
         redirect(handle, home);
@@ -271,7 +269,6 @@ public final class Handles {
     /** Changes an object's handle to another home. If frames may be on the old way, a splice there waits for a close behind them. */
     void redirect(Handle handle, int kernel) {
         int home = aliases.of(kernel);
-        turnToHeir(handle);
         if (handle.home == home) {
             return;
         }
@@ -289,19 +286,28 @@ public final class Handles {
         turn(handle, home, splice);
     }
 
-    /** Brings two handles for one promise or resolver to the same home. */
-    void align(Handle handle, Handle other) {
-        if (handle.home != other.home) {
-            turnToHeir(handle);
-            turnToHeir(other);
+    /** Readies a handle that comes from a row or a frame. Its home may be an alias, which that of one in use never is. */
+    Handle open(Handle handle) {
+        int home = aliases.of(handle.home);
+        if (home != handle.home) {
+            turn(handle, home, aliases.translate(handle.home, handle.followed()));
         }
+        return handle;
     }
 
-    private void turnToHeir(Handle handle) {
-        int heir = aliases.of(handle.home);
-        if (heir != handle.home) {
-            turn(handle, heir, links.translate(handle.home, handle.followed()));
+    Entry readEntry(Decoder in) {
+        Entry entry = Entry.read(in);
+        int storedHome = entry.handle.home;
+        if (open(entry.handle).home != storedHome) {
+            entry.lastFrame = 0;
         }
+        return entry;
+    }
+
+    Place readPlace(Decoder in) {
+        Place place = Place.read(in);
+        place.forwarder = place.forwarder == null ? null : open(place.forwarder);
+        return place;
     }
 
     /** Gives a handle a new home, where {@code splice} replaces its whole fence and any refill. */

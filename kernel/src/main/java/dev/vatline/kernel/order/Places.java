@@ -59,7 +59,7 @@ public final class Places {
         this.adoption = adoption;
         this.failures = failures;
         this.abandonments = abandonments;
-        places = store.table(Space.PLACES, Place::write, Place::read);
+        places = store.table(Space.PLACES, Place::write, handles::readPlace);
         held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read));
         watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
     }
@@ -157,11 +157,12 @@ public final class Places {
         }
         place.ran |= ran;
         switch (resolution) {
-            case Resolution.Onward onward -> place.forwarder = Handle.of(onward);
+            case Resolution.Onward onward -> place.forwarder = handles.open(Handle.of(onward));
             case Answer answer -> {
                 place.via = answer.via();
                 if (answer.outcome() instanceof Outcome.Reference) {
-                    place.forwarder = Handle.of((Copy.OfObject) answer.copies().getFirst());
+                    place.forwarder = handles.open(
+                            Handle.of((Copy.OfObject) answer.copies().getFirst()));
                 } else {
                     adoption.adopt(promise, answer.copies());
                     clists.mention(promise, answer.outcome().references());
@@ -264,7 +265,7 @@ public final class Places {
                 }
             }
             case Resolution.Onward onward -> {
-                Handle next = Handle.of(onward);
+                Handle next = handles.open(Handle.of(onward));
                 long host = Names.systemVat(store.kernel());
                 handles.emit(
                         next,

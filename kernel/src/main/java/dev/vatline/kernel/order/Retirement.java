@@ -106,7 +106,7 @@ public final class Retirement {
 
     /** Stores an entry that a vat's source has copied, or removes it if {@code row} is null. */
     public void putCopy(long vat, long name, byte @Nullable [] row, int source) {
-        Entry entry = row == null ? null : Decoder.whole(row, Entry::read);
+        Entry entry = row == null ? null : Decoder.whole(row, handles::readEntry);
         if (entry != null) {
             entry.arriveFrom(source);
         }

@@ -70,7 +70,7 @@ public final class Transit {
             case Ticket.Loose(Copy.OfPromise copy, long tab) -> {
                 tabs.add(tab, ticket, answer.sizeBytes());
                 tickets.put(ticket, 0, new Ticket.Answered(answer));
-                handles.drop(Handle.of(copy));
+                handles.drop(handles.open(Handle.of(copy)));
             }
             case Ticket.Answered _ -> discard(answer.copies());
             case null -> discard(answer.copies());
@@ -190,8 +190,9 @@ public final class Transit {
     public void discard(List<Copy> copies) {
         for (Copy copy : collect(copies)) {
             switch (copy) {
-                case Copy.OfObject object -> handles.drop(Handle.of(object));
-                case Copy.OfPromise promise -> handles.close(Handle.of(promise), promise.ticket(), Frame.Reach.WATCH);
+                case Copy.OfObject object -> handles.drop(handles.open(Handle.of(object)));
+                case Copy.OfPromise promise ->
+                    handles.close(handles.open(Handle.of(promise)), promise.ticket(), Frame.Reach.WATCH);
                 case Copy.Settled _ -> {}
             }
         }
@@ -206,7 +207,7 @@ public final class Transit {
     void discard(Resolution resolution) {
         switch (resolution) {
             case Answer answer -> discard(answer.copies());
-            case Resolution.Onward onward -> handles.drop(Handle.of(onward));
+            case Resolution.Onward onward -> handles.drop(handles.open(Handle.of(onward)));
         }
     }
 
@@ -220,7 +221,7 @@ public final class Transit {
 
     /** Moves a copy whose ticket has been taken. */
     Copy move(Copy.OfPromise copy, Carrier carrier) {
-        Handle handle = Handle.of(copy);
+        Handle handle = handles.open(Handle.of(copy));
         Copy next = pass(handle, copy.past(), carrier);
         handles.close(handle, copy.ticket(), Frame.Reach.WATCH);
         return next;

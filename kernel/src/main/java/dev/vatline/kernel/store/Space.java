@@ -138,10 +138,6 @@ public enum Space {
     LAST_BREAK(61),
     /** (kernel, 0): the kernel that this number stands for. */
     ALIASES(62),
-    /** Only format 3 wrote these three, while it merged two kernels. */
-    MERGE(63),
-    AWAITED_KERNELS(64),
-    EARLY_ALARMS(65),
     /** (when it was set, id): a moved vat's timer that is due at the same instant as others. */
     TIED_ALARMS(66),
     /** (number, index): a part of a blob that is stored in parts. */

@@ -6,6 +6,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -15,35 +16,33 @@ import java.util.stream.IntStream;
  * number and may be held outside the cluster, so such a number means the heir for good. No new alias is ever made.
  */
 public final class Aliases {
-    private static final int MERGED = 2;
-    private static final int UNLINKED = 4;
 
     /** Which frames to the merged kernel count as lost. Stored by position. */
-    enum Doubt {
+    private enum Doubt {
         NONE,
         OF_ABANDONED_SENDERS,
         ALL
     }
 
-    private record Row(int heir, int stage, Doubt doubt) {
+    private record Row(int heir, Doubt doubt) {
         void write(Encoder out) {
-            out.number(heir).number(stage).choice(doubt).name(Position.NONE);
+            out.number(heir).choice(doubt);
         }
 
         static Row read(Decoder in) {
-            Row row = new Row(in.count(), in.count(), in.choice(Doubt.values()));
-            var _ = in.name();
-            return row.stage == MERGED ? new Row(row.heir, MERGED, Doubt.ALL) : row;
+            return new Row(in.count(), in.choice(Doubt.values()));
         }
     }
 
     private final int self;
+    private final Abandonments abandonments;
     private final Table<Row> rows;
 
     /** By kernel, up to the highest alias. So it is empty in most clusters. */
     private int[] meanings = {};
 
-    public Aliases(Store store) {
+    public Aliases(Store store, Abandonments abandonments) {
+        this.abandonments = abandonments;
         self = store.kernel();
         rows = store.table(Space.ALIASES, Row::write, Row::read);
         index();
@@ -65,19 +64,25 @@ public final class Aliases {
                 .count();
     }
 
-    /** Returns false if it was known. */
-    boolean add(int kernel, int heir, Doubt doubt) {
-        Row known = rows.peek(kernel, 0);
-        if (known != null && known.stage == UNLINKED) {
-            return false;
+    /** Takes an alias from the map. A kernel that was made after the merge knows no more than that of what was lost. */
+    public void add(int kernel, int heir, boolean hasStranded) {
+        if (rows.peek(kernel, 0) == null) {
+            Doubt ofLosses = abandonments.isEmpty() ? Doubt.NONE : Doubt.OF_ABANDONED_SENDERS;
+            rows.put(kernel, 0, new Row(heir, hasStranded ? Doubt.ALL : ofLosses));
+            index();
         }
-        rows.put(kernel, 0, new Row(heir, UNLINKED, known == null ? doubt : known.doubt));
-        index();
-        return true;
     }
 
-    Doubt doubt(int kernel) {
-        return Objects.requireNonNull(rows.peek(kernel, 0)).doubt;
+    /** What a fence into an alias comes to. All its frames passed long ago, so that is nothing unless one was lost. */
+    public long translate(int alias, long[] fence) {
+        Doubt doubt = Objects.requireNonNull(rows.peek(alias, 0)).doubt;
+        boolean mayBeLost = Arrays.stream(fence).anyMatch(position -> switch (doubt) {
+            case NONE -> false;
+            case OF_ABANDONED_SENDERS ->
+                abandonments.has(Position.sender(position)) || abandonments.isStranded(alias, position);
+            case ALL -> true;
+        });
+        return mayBeLost ? Position.lost(abandonments.kernels().findFirst().orElseThrow()) : Position.NONE;
     }
 
     private void index() {
@@ -89,6 +94,6 @@ public final class Aliases {
 
     private int lastHeir(int kernel) {
         Row row = rows.peek(kernel, 0);
-        return row == null || row.stage < MERGED ? kernel : lastHeir(row.heir);
+        return row == null ? kernel : lastHeir(row.heir);
     }
 }

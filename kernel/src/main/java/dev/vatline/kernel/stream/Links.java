@@ -122,32 +122,11 @@ public final class Links {
 
     private Envelope postToClosed(int receiver, long[] after, boolean isUrgent) {
         if (aliases.of(receiver) != receiver) {
-            return post(aliases.of(receiver), Fence.of(translate(receiver, after)), isUrgent);
+            return post(aliases.of(receiver), Fence.of(aliases.translate(receiver, after)), isUrgent);
         }
         // The peer may be alive, and others may not have abandoned it yet. So the position is one that never passes.
         returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
         return returned.getLast();
-    }
-
-    /** What a fence into an alias comes to. All its frames passed long ago, so that is nothing unless one was lost. */
-    public long translate(int alias, long[] fence) {
-        boolean mayBeLost = Arrays.stream(fence)
-                .filter(position -> !isKnownPassed(alias, position))
-                .anyMatch(position -> switch (aliases.doubt(alias)) {
-                    case NONE -> false;
-                    case OF_ABANDONED_SENDERS ->
-                        abandonments.has(Position.sender(position)) || abandonments.isStranded(alias, position);
-                    case ALL -> true;
-                });
-        return mayBeLost ? Position.lost(abandonments.kernels().findFirst().orElseThrow()) : Position.NONE;
-    }
-
-    /** Takes an alias from the map. A kernel that was made after the merge hears of it only in this way. */
-    public void alias(int kernel, int heir, boolean hasStranded) {
-        Aliases.Doubt ofLosses = abandonments.isEmpty() ? Aliases.Doubt.NONE : Aliases.Doubt.OF_ABANDONED_SENDERS;
-        if (aliases.add(kernel, heir, hasStranded ? Aliases.Doubt.ALL : ofLosses)) {
-            close(kernel);
-        }
     }
 
     /** Sends the lazy frames to a kernel without delay, as something has come to wait for one. */

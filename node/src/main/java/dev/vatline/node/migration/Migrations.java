@@ -17,6 +17,7 @@ public final class Migrations {
         List<Migration> all = new ArrayList<>();
         all.add(new ListedTableSizes());
         all.add(new KeyFingerprints());
+        all.add(new KernelMerges());
         return all;
     }
 
@@ -34,6 +35,7 @@ public final class Migrations {
 
     static List<Obstacle> obstacles() {
         List<Obstacle> all = new ArrayList<>();
+        all.add(new KernelMerges());
         all.add(new NotedLostHistory());
         return all;
     }

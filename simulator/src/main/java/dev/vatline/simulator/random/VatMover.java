@@ -1,9 +1,9 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
@@ -37,7 +37,7 @@ final class VatMover {
     private final boolean persists;
     private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
     private final Map<String, Set<Integer>> destinations = new HashMap<>();
-    
+
     /** For each vat that is being moved, the kernel that was asked for and those where it may end. */
     private final Map<String, Target> targets = new HashMap<>();
 
@@ -57,8 +57,8 @@ final class VatMover {
         for (int vat = 0; vat < vats; vat++) {
             unfinished.add(new CompletableFuture<>());
             moveSoon("v" + vat, unfinished.getLast());
-}
-watchMaps();
+        }
+        watchMaps();
     }
 
     /** By vat: every kernel that it may have moved to. */
@@ -106,13 +106,13 @@ watchMaps();
                         return;
                     }
                     int kernel = persists ? anyKernelFor(vat) : dice.nextInt(kernels);
-Target target = new Target(kernel, new HashSet<>());
-targets.put(vat, target);
-allow(target);
+                    Target target = new Target(kernel, new HashSet<>());
+                    targets.put(vat, target);
+                    allow(target);
                     var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
                             .whenComplete((entry, error) -> {
-targets.remove(vat);
-allow(target);
+                                targets.remove(vat);
+                                allow(target);
                                 world.trace()
                                         .note("moving " + vat + " to kernel " + kernel + " gives "
                                                 + (error == null ? entry : error));
@@ -122,8 +122,7 @@ allow(target);
                                             .computeIfAbsent(vat, _ -> new HashSet<>())
                                             .addAll(target.allowed);
                                 }
-                                if (error == null
-                                        && target.allowed.contains(entry.kernel())) {
+                                if (error == null && target.allowed.contains(entry.kernel())) {
                                     moveSoon(vat, done);
                                 } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
                                     if (persists) {
@@ -132,7 +131,8 @@ allow(target);
                                         done.complete(null);
                                     }
                                 } else {
-                                    done.completeExceptionally(new AssertionError("a move to " + target + " gave " + entry, error));
+                                    done.completeExceptionally(
+                                            new AssertionError("a move to " + target + " gave " + entry, error));
                                 }
                             });
                 });

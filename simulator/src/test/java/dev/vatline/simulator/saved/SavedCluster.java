@@ -86,7 +86,11 @@ final class SavedCluster implements AutoCloseable {
 
     /** One node with two kernels. */
     static SavedCluster lone(Path data, Instant now) {
-        return new SavedCluster(new Layout(1, Placement.REGION, 2), List.of("only"), List.of(data), now);
+        return lone(2, data, now);
+    }
+
+    static SavedCluster lone(int kernels, Path data, Instant now) {
+        return new SavedCluster(new Layout(1, Placement.REGION, kernels), List.of("only"), List.of(data), now);
     }
 
     /** Three nodes, each with a folder in {@code data} and a replica of all three kernels. */

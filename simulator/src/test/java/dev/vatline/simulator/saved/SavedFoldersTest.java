@@ -21,6 +21,10 @@ class SavedFoldersTest {
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",
         "format-3-waiting-keys, 8e26a65f3065c90ce92229770289c86dbc5ff0a7dad5f7f9f8e350e8bd6130e2",
+        "format-3-emptying, fb96f00f7d6ddf62808930d6db92ef4c845ce00de8c86b67822be189eaefe542",
+        "format-3-merged, 552e88aaff1978fd2c94e1f3e1d914890ca72cf7fba78f7a81682751cfc42e80",
+        "format-3-merged-backup, e7474fb9e085a1e97a3f1ddc439a45e91d91e675eeaa053b36882fdb222a8c21",
+        "format-3-merging, b6205bab73d5a328ae21e584edcc4c690b8a9ae1c69ed3dadee43b07d75f1d32",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {
