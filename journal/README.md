@@ -66,6 +66,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
+| [Tools that tell the truth](tools-that-tell-the-truth.md) | Figures in the console and `status` that looked complete, and knowing that a trace still waits |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 
 ## Programs and clients

@@ -21,6 +21,25 @@ const traced = (trace) =>
     }),
   );
 
+test("a trace of two requests has one total, and no ratio until it has ended", async (t) => {
+  const request = { node: "eu-1", region: "eu", vat: "", method: "request", failure: "", cause: -1, ranMicros: 0 };
+  const steps = [
+    { ...request, startMicros: 0, endMicros: 1000 },
+    { ...request, startMicros: 800_000, endMicros: 1_000_000 },
+  ];
+  const timeline = { id: TRACE, steps, path: [1], floorMicros: [100_000], partial: false, unheard: [] };
+  let waiting = true;
+  const page = await openConsole(t, `${webs[0]}/console/#${TRACE}`);
+  await page.route("**/api/trace?id=*", (route) => route.fulfill({ json: { timeline, waiting } }));
+  await signIn(page);
+  const summary = page.locator(".summary");
+  assert.match(String(await summary.textContent()), /^Still waiting\. So far 1 s [^×]*$/);
+
+  waiting = false;
+  await summary.getByText("2.00 × floor").waitFor();
+  assert.match(String(await summary.textContent()), /^1 s from the first request .* took 200 ms/);
+});
+
 test("it shows a working cluster, and draws a chain beside its floor", async (t) => {
   const boston = await session(t).lookup("boston");
   let isBusy = true;
@@ -142,6 +161,9 @@ test("it stays usable at 600 nodes", async (t) => {
   assert.equal(await page.locator("#busiest td").first().textContent(), "<b>vat-599");
   await page.getByLabel("Rank vats by").selectOption("By calls");
   assert.equal(await page.locator("#busiest td").first().textContent(), "<b>vat-0");
+  assert.deepEqual(await page.locator("#inboxes td").allTextContents(), ["<b>vat-599", "asia-200", "917", "10"]);
+  await page.locator("#notices").getByText("The vat <b>vat-599 is 917 messages behind").waitFor();
+  await page.locator("#notices").getByText("On eu-2, the node certificate expires at").waitFor();
   assert.ok((await page.locator("*").count()) < 2000);
   await photograph(page, "console-600");
 
@@ -163,10 +185,15 @@ test("it stays usable at 600 nodes", async (t) => {
   latest = 2;
   await page.getByText("399 of 600 nodes up").waitFor();
   assert.deepEqual(await page.locator("#problems li").allTextContents(), [
+    "on eu-1, the node certificate expired at 1970-01-01T00:00:00Z. Renew it, and restart the node",
     "eu-78 does not answer at localhost:78",
     "200 nodes in asia do not answer: asia-1, asia-2, asia-3, asia-4, asia-5 and more",
     "201 kernels have no leader: 77, 400, 401, 402, 403 and more",
   ]);
+  for (const panel of ["#partial-rates", "#backlogs", "#tables", "#busiest", "#inboxes"]) {
+    assert.match(String(await page.locator(`${panel} .note`).textContent()), /^Nothing is known .* in 201 kernels/);
+  }
+  await page.locator("#moves").getByText("The moves are not known").waitFor();
   await photograph(page, "console-600-outage");
 
   await page.setViewportSize({ width: 390, height: 800 });

@@ -11,6 +11,7 @@ import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 
 /**
  * What a driver sees of a kernel: a state machine with no I/O, thread, clock or randomness.
@@ -110,6 +111,9 @@ public interface Kernel {
     /** The vats and sessions that have lately taken the most time, busiest first. */
     List<VatLoad> busiestVats(int limit);
 
+    /** Up to this many vats by each measure of load, for an operator. */
+    Workload workload(int limit);
+
     /**
      * Asks the directory to move one of this kernel's vats, for the sake of balance. It is safe to repeat. Nothing happens
      * if the vat was placed by its maker, or the other kernel is in another region.
@@ -145,6 +149,9 @@ public interface Kernel {
 
     /** Forgets a failure. Returns false if there is none. */
     boolean dismiss(long failure);
+
+    /** Does the work of an operator's decision and returns its count, or returns the count that it had if it was done lately. */
+    int decideOnce(long decision, IntSupplier work);
 
     /** Adds to the audit log. It commits with the change that has just been made. */
     void audit(String who, String action, String subject, String detail);

@@ -24,6 +24,8 @@ import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
@@ -278,7 +280,19 @@ final class Machine implements Kernel {
 
     @Override
     public List<VatLoad> busiestVats(int limit) {
-        return hosting.meters.busiest(limit);
+        return hosting.meters.busiest(limit, VatLoad.BY_TIME);
+    }
+
+    @Override
+    public Workload workload(int limit) {
+        return new Workload(
+                store.kernel(),
+                Stream.of(VatLoad.BY_TIME, VatLoad.BY_CALLS)
+                        .flatMap(order -> hosting.meters.busiest(limit, order).stream())
+                        .distinct()
+                        .toList(),
+                hosting.meters.longestInboxes(limit),
+                hosting.moving.isActive());
     }
 
     @Override
@@ -337,6 +351,11 @@ final class Machine implements Kernel {
         boolean wasThere = hosting.failures.dismiss(failure);
         protocol.router.endStep();
         return wasThere;
+    }
+
+    @Override
+    public int decideOnce(long decision, IntSupplier work) {
+        return hosting.decisions.once(decision, work);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.vatline.kernel;
 
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ public interface Observer {
     default @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
         return trace;
     }
+
+    /** What a traced request or turn does. It follows {@link #requested}, or comes before {@link #turnEnded}. */
+    default void acted(long vat, List<Act> acts, Outcome outcome) {}
 
     default void turnEnded(Delivery delivery, Outcome outcome) {}
 

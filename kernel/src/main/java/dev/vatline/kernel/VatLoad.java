@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import java.util.Comparator;
+
 /**
  * What a vat has done in the last few seconds, as its kernel's leader measured it.
  *
@@ -8,6 +10,10 @@ package dev.vatline.kernel;
  * @param millis how long that was measured for
  */
 public record VatLoad(long vat, String name, long calls, long nanos, long millis) {
+    public static final Comparator<VatLoad> BY_TIME =
+            Comparator.comparingLong(VatLoad::nanos).thenComparingLong(VatLoad::calls);
+    public static final Comparator<VatLoad> BY_CALLS = Comparator.comparingLong(VatLoad::calls);
+
     public double callsPerSecond() {
         return calls * 1e3 / Math.max(1, millis);
     }

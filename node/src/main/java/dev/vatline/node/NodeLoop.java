@@ -2,6 +2,7 @@ package dev.vatline.node;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Workload;
 import dev.vatline.log.Replica;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
@@ -185,9 +186,8 @@ final class NodeLoop implements PeerRouter.Listener {
         List<StalledLink> stalled = new ArrayList<>();
         drivers.forEach(driver -> driver.tell(kernel -> kernel.stalledPeers(StalledLink.SECONDS * 1000L)
                 .forEach(peer -> stalled.add(new StalledLink(driver.id(), peer)))));
-        List<Activity.Busy> busiest = new ArrayList<>();
-        drivers.forEach(driver -> driver.tell(kernel ->
-                kernel.busiestVats(REPORTED_VATS).forEach(vat -> busiest.add(new Activity.Busy(driver.id(), vat)))));
+        List<Workload> workloads = new ArrayList<>();
+        drivers.forEach(driver -> driver.tell(kernel -> workloads.add(kernel.workload(REPORTED_VATS))));
         MapLeader keeper = replicas.mapLeader();
         return new NodeReport(
                 self.id(),
@@ -201,7 +201,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 stalled,
                 meters.read(tracer, peers.channels().bytesSent(), usage),
                 ClockReport.of(time, loop, replicas.drivers()),
-                new Activity(busiest, keeper == null ? List.of() : keeper.moves()));
+                new Activity(workloads, keeper == null ? List.of() : keeper.moves()));
     }
 
     /** An order for a kernel that no longer runs here is dropped, and the map's leader gives another. */

@@ -21,6 +21,7 @@ import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.program.ClassPathProgram;
 import dev.vatline.runtime.program.HostSettings;
+import dev.vatline.runtime.program.JdkFiles;
 import dev.vatline.runtime.vat.Code;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
@@ -29,6 +30,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,8 @@ public final class NodeProcess implements AutoCloseable {
         }
         Charter founding = config.founding();
         int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
+        // They are read once, since a renewed file counts only after a restart.
+        Map<String, Instant> expiries = config.readCertificateExpiries();
         NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
@@ -73,7 +77,7 @@ public final class NodeProcess implements AutoCloseable {
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
                 () -> Usage.ofThisProcess(
-                        config.web() == null ? 0 : config.web().listen().port()),
+                        config.web() == null ? 0 : config.web().listen().port(), expiries),
                 new Cpu.Real());
         Code programs = new ClassPathProgram(loaderOf(config.programs()));
         Tuning tuning = config.tuning()
@@ -99,7 +103,8 @@ public final class NodeProcess implements AutoCloseable {
                             config,
                             config.web(),
                             loops.getFirst(),
-                            tuning.kernel().caps().packetBytes());
+                            tuning.kernel().caps().packetBytes(),
+                            expiries);
         } catch (RuntimeException e) {
             stopNode();
             throw e;
@@ -114,6 +119,7 @@ public final class NodeProcess implements AutoCloseable {
     /** @param resort for a node that has its process to itself */
     static NodeProcess start(NodeConfig config, @Nullable LastResort resort) {
         HostSettings.requireStandard();
+        JdkFiles.read();
         Tls tls = config.readTls();
         Charter founding = config.founding();
         FolderCheck.require(config.data(), founding).forEach(LOG::info);

@@ -6,14 +6,12 @@ import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
-import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.tls.WebTls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.time.Instant;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +63,8 @@ public final class WebPort implements AutoCloseable {
             NodeConfig config,
             NodeConfig.Web web,
             NettyLoop loop,
-            int mostPacketBytes) {
+            int mostPacketBytes,
+            Map<String, Instant> certificateExpiries) {
         site = new Site(
                 node,
                 exporter,
@@ -74,7 +73,7 @@ public final class WebPort implements AutoCloseable {
                 new WebDialer(node, config, loop),
                 mostPacketBytes,
                 tls(config, web.identity()),
-                expiries(config, web.identity()));
+                certificateExpiries);
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }
@@ -86,17 +85,6 @@ public final class WebPort implements AutoCloseable {
         if (started != null) {
             started.close();
         }
-    }
-
-    /** They are read at the start, since a renewed file counts only after a restart. */
-    private static Map<String, Instant> expiries(NodeConfig config, NodeConfig.@Nullable Identity web) {
-        Map<String, Instant> expiries = new TreeMap<>();
-        expiries.put("authority", Tls.expiryOf(config.tls().authority()));
-        expiries.put("node", Tls.expiryOf(config.tls().certificate()));
-        if (web != null) {
-            expiries.put("web", Tls.expiryOf(web.certificate()));
-        }
-        return expiries;
     }
 
     private void accept(Channel socket) {

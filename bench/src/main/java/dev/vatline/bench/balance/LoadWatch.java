@@ -4,9 +4,9 @@ import dev.vatline.api.Directory;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
-import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,9 +54,11 @@ final class LoadWatch {
             NodeReport report = health.node(node);
             if (report != null) {
                 nodes.put(node, report.vitals());
-                for (Activity.Busy vat : report.activity().busiest()) {
-                    hotNode = vat.load().callsPerSecond() > hotCalls ? node : hotNode;
-                    hotCalls = Math.max(hotCalls, vat.load().callsPerSecond());
+                for (VatLoad vat : report.activity().kernels().stream()
+                        .flatMap(kernel -> kernel.busiest().stream())
+                        .toList()) {
+                    hotNode = vat.callsPerSecond() > hotCalls ? node : hotNode;
+                    hotCalls = Math.max(hotCalls, vat.callsPerSecond());
                 }
             }
         }

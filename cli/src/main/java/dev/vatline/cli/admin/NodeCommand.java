@@ -5,6 +5,8 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.migration.FolderCheck;
+import dev.vatline.platform.tls.Tls;
+import dev.vatline.platform.tls.WebTls;
 import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -29,12 +31,21 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = ConfigFile.read(file);
         if (check) {
             config.readTls();
+            checkWebFiles(config);
             describe(config);
             FolderCheck.require(config.data(), config.founding()).forEach(System.out::println);
         } else {
             NodeMain.run(config);
         }
         return 0;
+    }
+
+    private static void checkWebFiles(NodeConfig config) {
+        if (config.web() != null
+                && config.web().identity() instanceof NodeConfig.Identity(Path certificate, Path key)) {
+            WebTls.triedContext(certificate, key);
+            Tls.requireCurrent(certificate);
+        }
     }
 
     private static void describe(NodeConfig config) {

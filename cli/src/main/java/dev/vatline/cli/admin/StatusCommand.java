@@ -10,6 +10,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
@@ -87,8 +88,10 @@ public final class StatusCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Status status;
         try (Operator operator = new Operator(cluster)) {
-            status = digest(operator.await(
-                    reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
+            status = digest(
+                    operator,
+                    operator.await(
+                            reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
         } catch (IllegalStateException failure) {
             return Diagnosis.refuse(failure, json, ExitCode.SOFTWARE);
         }
@@ -102,7 +105,7 @@ public final class StatusCommand implements Callable<Integer> {
         return !status.serving ? 1 : needsAttention ? DEGRADED : 0;
     }
 
-    private static Status digest(AdminReply.Reports reports) {
+    private static Status digest(Operator operator, AdminReply.Reports reports) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
         return new Status(
@@ -110,7 +113,7 @@ public final class StatusCommand implements Callable<Integer> {
                 map.version(),
                 health.isServing(),
                 health.problems(),
-                health.waitingWork(),
+                Incidents.waitingWork(health, () -> operator.probe((_, _) -> {})),
                 health.notices(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)

@@ -3,6 +3,7 @@ package dev.vatline.cli.web;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatLoad;
+import dev.vatline.kernel.Workload;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
@@ -10,6 +11,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
@@ -18,6 +20,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,12 +103,20 @@ final class MadeUpCluster {
                         0,
                         0,
                         0,
-                        Usage.NONE),
+                        new Usage(0, 0, 0, 0, 0, List.of(new CertificateExpiry("node", 0, leftMillis(id))))),
                 new ClockReport(true, 0, List.of()),
-                new Activity(
-                        List.of(new Activity.Busy(
-                                id, new VatLoad(id, "<b>vat-" + id, 10L * (NODES - id), 1_000_000L * id, 1000))),
-                        List.of()));
+                new Activity(List.of(workload(id)), List.of()));
+    }
+
+    /** The first node's certificate has expired, and the second's soon will. */
+    private static long leftMillis(int node) {
+        return Duration.ofDays(30L * node - 1).toMillis();
+    }
+
+    private static Workload workload(int kernel) {
+        VatLoad vat = new VatLoad(kernel, "<b>vat-" + kernel, 10L * (NODES - kernel), 1_000_000L * kernel, 1000);
+        return new Workload(
+                kernel, List.of(vat), kernel == 599 ? List.of(new Workload.Inbox(vat, 917)) : List.of(), false);
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

@@ -3,6 +3,11 @@ package dev.vatline.gateway.console;
 import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Administration;
+import dev.vatline.node.diagnosis.Probe;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Makes the console's replies out of the cluster's. It loads at its first use, so a node that is only probed never loads JSON. */
@@ -13,6 +18,19 @@ final class Answers {
 
     static HttpReply json(Object value) {
         return HttpReply.of(200, HttpReply.JSON, MAPPER.writeValueAsBytes(value));
+    }
+
+    /** A probe waits for its answers, so it gets a thread of its own. */
+    static <T> CompletionStage<T> probe(Administration cluster, Function<Probe, T> diagnosis) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return diagnosis.apply(new Probe(cluster, CompletableFuture::join, (_, _) -> {}));
+                    } catch (IllegalStateException unanswered) {
+                        throw new Rejection(503, "Unavailable", String.valueOf(unanswered.getMessage()));
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     static <T extends AdminReply> T expect(Class<T> type, AdminReply reply) {

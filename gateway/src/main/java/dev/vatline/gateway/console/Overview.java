@@ -82,7 +82,7 @@ public record Overview(
                 health.notices().stream().limit(MAX_LISTED).toList(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != Standing.REMOVED)
-                        .map(node -> row(node, health.node(node.id())))
+                        .map(node -> row(node, health))
                         .toList(),
                 reports.nodes().stream()
                         .flatMap(node -> node.backlogs().stream().map(backlog -> queued(map, node, backlog)))
@@ -92,9 +92,20 @@ public record Overview(
                 LoadView.of(reports, health));
     }
 
-    private static Row row(Member node, @Nullable NodeReport report) {
+    private static Row row(Member node, Health health) {
+        NodeReport report = health.node(node.id());
         if (report == null) {
-            return new Row(node.name(), node.region(), "down", 0, 0, 0, 0, 0, null, Map.of());
+            return new Row(
+                    node.name(),
+                    node.region(),
+                    health.mayBeCutOff() ? "unreachable" : "down",
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    null,
+                    Map.of());
         }
         List<Census> led = report.replicas().stream()
                 .map(ReplicaReport::census)

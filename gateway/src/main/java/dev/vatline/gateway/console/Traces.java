@@ -6,6 +6,7 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.UnfinishedTraces;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
@@ -14,9 +15,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,7 +28,11 @@ final class Traces {
     private static final int MAX_LEGS = 32;
 
     /** A trace in the list, by its first call. It took until the last commit that any node has told of. */
-    record Listed(String id, String vat, String method, long startMillis, long tookMicros, boolean whole) {}
+    record Listed(
+            String id, String vat, String method, long startMillis, long tookMicros, boolean whole, boolean waiting) {}
+
+    /** A timeline, and whether more may be added to it. */
+    record Drawn(Timeline timeline, boolean waiting) {}
 
     private final Node node;
     private final Shared<AdminReply> outlines;
@@ -36,15 +43,16 @@ final class Traces {
     }
 
     CompletionStage<HttpReply> list(Request request) {
-        return outlines.get(request.loop()).thenApply(reply -> {
+        return outlines.get(request.loop()).thenCompose(reply -> {
             AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-            return Answers.json(all.spans().stream()
-                    .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
-                    .values()
-                    .stream()
-                    .map(spans -> listed(spans, all))
-                    .toList()
-                    .reversed());
+            return unfinished(request, all)
+                    .thenApply(unfinished -> Answers.json(all.spans().stream()
+                            .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
+                            .values()
+                            .stream()
+                            .map(spans -> listed(spans, all, unfinished))
+                            .toList()
+                            .reversed()));
         });
     }
 
@@ -53,10 +61,30 @@ final class Traces {
         if (id == null) {
             throw new Rejection(400, "BadTraceId", "A trace's id is 32 hex digits.");
         }
+        // The spans are read again, since a wait that has ended meanwhile has added some.
+        return read(request, id)
+                .thenCompose(before -> unfinished(request, before)
+                        .thenCompose(unfinished -> read(request, id)
+                                .thenCompose(after -> draw(
+                                        request,
+                                        after,
+                                        !unfinished.isEmpty() || !after.spans().equals(before.spans())))));
+    }
+
+    private CompletionStage<HttpReply> draw(Request request, AdminReply.Spans spans, boolean isWaiting) {
+        return withFloor(request, timeline(spans)).thenApply(timeline -> Answers.json(new Drawn(timeline, isWaiting)));
+    }
+
+    private CompletionStage<AdminReply.Spans> read(Request request, TraceId id) {
         return ask(request, new AdminRequest.ReadTrace(id))
-                .thenApply(spans -> timeline(Answers.expect(AdminReply.Spans.class, spans)))
-                .thenCompose(timeline -> withFloor(request, timeline))
-                .thenApply(Answers::json);
+                .thenApply(reply -> Answers.expect(AdminReply.Spans.class, reply));
+    }
+
+    private CompletionStage<Set<TraceId>> unfinished(Request request, AdminReply.Spans reply) {
+        return reply.spans().isEmpty()
+                ? CompletableFuture.completedFuture(Set.of())
+                : Answers.probe(node.administration(), probe -> UnfinishedTraces.among(probe, reply.spans()))
+                        .thenApplyAsync(Function.identity(), request.loop()::execute);
     }
 
     CompletionStage<HttpReply> sample(Request request) {
@@ -84,7 +112,7 @@ final class Traces {
         });
     }
 
-    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all) {
+    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all, Set<TraceId> unfinished) {
         TraceSpan request = spans.getFirst();
         TraceSpan call = spans.stream()
                 .filter(span -> span.kind() != TraceSpan.Kind.REQUEST)
@@ -97,7 +125,8 @@ final class Traces {
                 call.method(),
                 request.startMicros() / 1_000,
                 endMicros - request.startMicros(),
-                all.unheard(node.charter().map(), request.startMicros()).isEmpty());
+                all.unheard(node.charter().map(), request.startMicros()).isEmpty(),
+                unfinished.contains(request.trace()));
     }
 
     private Timeline timeline(AdminReply.Spans reply) {

@@ -14,7 +14,6 @@ import dev.vatline.node.diagnosis.Promises;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.diagnosis.Words;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -50,7 +49,6 @@ final class WaitingWork {
         return diagnose(probe -> Why.explain(probe, promise));
     }
 
-    /** A probe waits for its answers, so it gets a thread of its own. */
     private CompletionStage<HttpReply> diagnose(Function<Probe, Object> diagnosis) {
         if (!running.tryAcquire()) {
             throw new Rejection(
@@ -58,16 +56,6 @@ final class WaitingWork {
                     "Busy",
                     "This node is already running " + AT_ONCE + " searches. Try again when one has ended.");
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return Answers.json(diagnosis.apply(new Probe(cluster, CompletableFuture::join, (_, _) -> {})));
-                    } catch (IllegalStateException unanswered) {
-                        throw new Rejection(503, "Unavailable", String.valueOf(unanswered.getMessage()));
-                    } finally {
-                        running.release();
-                    }
-                },
-                Thread::startVirtualThread);
+        return Answers.probe(cluster, diagnosis.andThen(Answers::json)).whenComplete((_, _) -> running.release());
     }
 }

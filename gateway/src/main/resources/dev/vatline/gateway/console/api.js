@@ -6,7 +6,7 @@
  * @typedef {object} Machine
  * @property {string} name
  * @property {string} region
- * @property {"up" | "troubled" | "draining" | "down"} state
+ * @property {"up" | "troubled" | "draining" | "down" | "unreachable"} state
  * @property {number} leads
  * @property {number} replicas
  * @property {number} clients
@@ -17,6 +17,7 @@
  */
 /** @typedef {{source: string, node: string, target: string, bytes: number, state: string}} Backlog */
 /** @typedef {{name: string, kernel: number, node: string, callsPerSecond: number, cores: number}} Busy */
+/** @typedef {{name: string, node: string, waiting: number, callsPerSecond: number}} Behind */
 /** @typedef {{atMillis: number, what: string, from: string, to: string, reason: string}} Moved */
 /**
  * @typedef {object} Overview
@@ -29,9 +30,9 @@
  * @property {string[]} notices
  * @property {Machine[]} nodes
  * @property {Backlog[]} backlogs
- * @property {{byTime: Busy[], byCalls: Busy[], moves: Moved[]}} load
+ * @property {{byTime: Busy[], byCalls: Busy[], inboxes: Behind[], knowsMoves: boolean, moves: Moved[]}} load
  */
-/** @typedef {{id: string, vat: string, method: string, startMillis: number, tookMicros: number, whole: boolean}} Listed */
+/** @typedef {{id: string, vat: string, method: string, startMillis: number, tookMicros: number, whole: boolean, waiting: boolean}} Listed */
 /**
  * @typedef {object} Step
  * @property {string} node

@@ -1,6 +1,7 @@
 /** @import {Backlog, Overview} from "./api.js" */
-import { find, note, table } from "./dom.js";
-import { bytes, counted } from "./format.js";
+import { find, table } from "./dom.js";
+import { bytes } from "./format.js";
+import { noteUnheard } from "./unheard.js";
 
 /** @type {Map<string, number>} */
 let earlierBytes = new Map();
@@ -18,9 +19,8 @@ function trend(backlog) {
 }
 
 /** @param {Overview} overview */
-export function showBacklogs({ backlogs, kernels, servingKernels, cutOff }) {
-  const stopped = kernels - servingKernels;
-  const unknown = `Nothing is known of the backlogs in ${counted(stopped, "kernel")} ${cutOff ? "whose leaders this node cannot reach" : "with no leader, and calls to their vats are piling up"}.`;
+export function showBacklogs(overview) {
+  const { backlogs } = overview;
   const list = table(
     [
       { title: "From", value: (backlog) => backlog.source || "a vat that has moved or ended" },
@@ -36,7 +36,7 @@ export function showBacklogs({ backlogs, kernels, servingKernels, cutOff }) {
     backlogs,
   );
   find("#backlogs").replaceChildren(
-    ...(stopped > 0 ? [note(unknown)] : backlogs.length === 0 ? [note("No connection has a backlog.")] : []),
+    ...noteUnheard(overview, "the backlogs", backlogs.length === 0 ? "No connection has a backlog." : ""),
     ...(backlogs.length > 0 ? [list] : []),
   );
   earlierBytes = new Map(backlogs.map((backlog) => [keyOf(backlog), backlog.bytes]));

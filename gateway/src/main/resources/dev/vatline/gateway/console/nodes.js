@@ -5,7 +5,7 @@ import { count, time } from "./format.js";
 import { commitMicros, sum } from "./rates.js";
 
 const FIRST_ROWS = 20;
-const STATES_WORST_FIRST = ["down", "troubled", "draining", "up"];
+const STATES_WORST_FIRST = ["down", "unreachable", "troubled", "draining", "up"];
 const NAMES = new Intl.Collator("en", { numeric: true });
 
 /** @type {Rated[]} */

@@ -5,6 +5,7 @@ import { find, html, svg, table } from "./dom.js";
 import { count, counted, time } from "./format.js";
 import { showLoad } from "./load.js";
 import { commitMicros, sum, total } from "./rates.js";
+import { noteUnheard } from "./unheard.js";
 
 const HISTORY_READINGS = 90;
 
@@ -19,17 +20,20 @@ export function showOverview(overview, nodes) {
   document.title = `${overview.cluster} · Vatline`;
   find("#cluster").textContent = overview.cluster;
   showHealth(overview);
-  showTiles(total(nodes));
+  const unheard = noteUnheard(overview, "the work");
+  find("#partial-rates").replaceChildren(...unheard);
+  find("#partial-rates").hidden = unheard.length === 0;
+  showTiles(overview.servingKernels === 0 ? total([]) : total(nodes));
   showBacklogs(overview);
-  showTables(nodes);
+  showTables(overview, nodes);
   showLoad(overview);
 }
 
 /** @param {Overview} overview */
 function showHealth({ nodes, kernels, servingKernels, problems, problemCount, notices, cutOff: isCutOff }) {
-  const answering = nodes.filter((node) => node.state !== "down").length;
+  const answering = nodes.filter((node) => node.vitals !== null).length;
   const verdict = find("#verdict");
-  verdict.className = servingKernels < kernels ? "down" : problemCount > 0 ? "troubled" : "good";
+  verdict.className = servingKernels < kernels ? "down" : problemCount + notices.length > 0 ? "troubled" : "good";
   const text = isCutOff
     ? `This node reaches only ${count(answering)} of ${counted(nodes.length, "node")}, so the rest is unknown`
     : `${count(answering)} of ${counted(nodes.length, "node")} up, ${count(servingKernels)} of ${counted(kernels, "kernel")} serving`;
@@ -76,8 +80,11 @@ function sparkline(values) {
   return svg("svg", { viewBox, preserveAspectRatio: "none", "aria-hidden": "true" }, svg("polyline", { points }));
 }
 
-/** @param {Rated[]} nodes */
-function showTables(nodes) {
+/**
+ * @param {Overview} overview
+ * @param {Rated[]} nodes
+ */
+function showTables(overview, nodes) {
   const names = [...new Set(nodes.flatMap((node) => Object.keys(node.tables)))];
   const sizes = names.map((name) => {
     const each = nodes.map((node) => node.tables[name] ?? 0);
@@ -85,6 +92,7 @@ function showTables(nodes) {
     return { name, entries: sum(each), most, node: most > 0 ? nodes[each.indexOf(most)].name : "" };
   });
   find("#tables").replaceChildren(
+    ...noteUnheard(overview, "the tables"),
     table(
       [
         { title: "Table", value: (size) => size.name.replaceAll("_", " ") },

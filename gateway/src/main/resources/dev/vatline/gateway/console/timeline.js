@@ -18,8 +18,9 @@ const NAMES = new Intl.Collator("en", { numeric: true });
 /**
  * One lane for each machine, with the chain as it ran and as it would if only the network took time.
  * @param {Timeline} timeline
+ * @param {boolean} isWaiting
  */
-export function drawTimeline(timeline) {
+export function drawTimeline(timeline, isWaiting) {
   const { steps, path, floorMicros } = timeline;
   const originMicros = steps[path[0]].startMicros;
   const tookMicros = steps[path[path.length - 1]].endMicros - originMicros;
@@ -29,7 +30,7 @@ export function drawTimeline(timeline) {
   const x = (micros) => LEFT + ((WIDTH - LEFT - RIGHT) * micros) / widthMicros;
   const { lanes, y, bottom } = layOut(steps, x);
   const scale = { x, y, bottom };
-  const isWhole = !timeline.partial && timeline.unheard.length === 0;
+  const isWhole = !isWaiting && !timeline.partial && timeline.unheard.length === 0;
   const ratio = isWhole && floor >= 1000 ? ` · ${(tookMicros / floor).toFixed(2)} × floor` : "";
   const picture = svg(
     "svg",
@@ -48,8 +49,15 @@ export function drawTimeline(timeline) {
     html(
       "p",
       { class: "summary" },
-      html("strong", {}, `${isWhole ? "" : "At least "}${time(tookMicros)}`),
-      ` from the request to the last commit · floor ${isWhole ? "" : "of the part shown "}`,
+      html(
+        "strong",
+        {},
+        `${isWaiting ? "Still waiting. So far " : isWhole ? "" : "At least "}${time(originMicros + tookMicros)}`,
+      ),
+      originMicros === 0
+        ? " from the request to the last commit"
+        : ` from the first request to the last commit · the request that ended last took ${time(tookMicros)}`,
+      ` · floor ${isWhole ? "" : "of the part shown "}`,
       html("strong", { class: "good" }, Number.isNaN(floor) ? "not measured" : time(floor)),
       `${ratio} · ${counted(steps.length, "span")} on ${counted(lanes.length, "machine")}`,
     ),

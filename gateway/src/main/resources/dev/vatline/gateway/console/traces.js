@@ -4,6 +4,10 @@ import { find, html, note } from "./dom.js";
 import { time } from "./format.js";
 import { drawTimeline } from "./timeline.js";
 
+const REDRAW_MILLIS = 3000;
+
+let drawings = 0;
+
 // The trace that is shown is in the address, so that it can be sent to someone.
 export function setUpTraces() {
   addEventListener("hashchange", showTrace);
@@ -41,11 +45,11 @@ export async function listTraces() {
   const list = find("#traces");
   // A list that changed while it was open would have the wrong one chosen.
   if (!list.matches(":focus")) {
-    const options = traces.map(({ id, vat, method, startMillis, tookMicros, whole }) =>
+    const options = traces.map(({ id, vat, method, startMillis, tookMicros, whole, waiting }) =>
       html(
         "option",
         { value: id },
-        `${vat}.${method} · ${whole ? "" : "at least "}${time(tookMicros)} · ${new Date(startMillis).toLocaleTimeString()}`,
+        `${vat}.${method} · ${waiting ? "still waiting" : `${whole ? "" : "at least "}${time(tookMicros)}`} · ${new Date(startMillis).toLocaleTimeString()}`,
       ),
     );
     const prompt = traces.length === 0 ? "No traces yet" : "Recent traces";
@@ -60,10 +64,29 @@ export async function showTrace() {
     return;
   }
   find("#trace").replaceChildren(note("Gathering the spans, and timing the network…"));
-  /** @type {Promise<Timeline>} */
-  const timeline = ask(`trace?id=${encodeURIComponent(asked.slice(1))}`);
-  const content = await timeline.then(drawTimeline, (error) => [note(describe(error))]);
-  if (asked === location.hash) {
-    find("#trace").replaceChildren(...content);
+  await draw(asked, ++drawings);
+}
+
+/**
+ * Draws a trace, and then again for as long as it waits and no other has been asked for.
+ * @param {string} asked
+ * @param {number} drawing
+ * @param {number} shownSteps How many steps the picture on the page has, if it is of a trace that waits.
+ */
+async function draw(asked, drawing, shownSteps = 0) {
+  const isWanted = () => asked === location.hash && drawing === drawings;
+  try {
+    /** @type {{timeline: Timeline, waiting: boolean}} */
+    const { timeline, waiting } = await ask(`trace?id=${encodeURIComponent(asked.slice(1))}`);
+    if (isWanted() && (!waiting || timeline.steps.length !== shownSteps)) {
+      find("#trace").replaceChildren(...drawTimeline(timeline, waiting));
+    }
+    if (isWanted() && waiting) {
+      setTimeout(() => draw(asked, drawing, timeline.steps.length), REDRAW_MILLIS);
+    }
+  } catch (error) {
+    if (isWanted()) {
+      find("#trace").replaceChildren(note(describe(error)));
+    }
   }
 }

@@ -75,10 +75,11 @@ function list({ promises, parked, silentKernels }) {
     ],
     parked.oldest,
   );
+  const where = silentKernels.length === 0 ? "" : " in the kernels that answered";
   return [
     ...silence(silentKernels),
-    promises.length === 0 ? note("No promise is waiting.") : oldest,
-    note(parked.total === 0 ? "No turn is parked." : `Parked turns: ${count(parked.total)}.`),
+    promises.length === 0 ? note(`No promise is waiting${where}.`) : oldest,
+    note(parked.total === 0 ? `No turn is parked${where}.` : `Parked turns${where}: ${count(parked.total)}.`),
     ...(parked.total === 0 ? [] : [turns]),
   ];
 }

@@ -78,6 +78,7 @@ class TimelineTest {
                 "",
                 List.of(via),
                 100 + id,
+                TraceSpan.Sequels.NONE,
                 startMillis * 1_000,
                 10,
                 1_000);

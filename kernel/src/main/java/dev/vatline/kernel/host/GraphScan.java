@@ -116,6 +116,7 @@ public final class GraphScan {
                     DUE_ON_ARRIVAL,
                     REDIRECTS,
                     LAST_BREAK,
+                    DECISIONS,
                     ALIASES,
                     TIED_ALARMS,
                     VATS_AHEAD -> List.of();

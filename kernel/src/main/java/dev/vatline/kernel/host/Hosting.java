@@ -58,6 +58,7 @@ public final class Hosting {
     public final Clients clients;
     public final Examination.Reader facts;
     public final Breaking breaking;
+    public final Decisions decisions;
     public final CycleBreaking cycles;
     public final Moving moving;
     public final Emptying emptying;
@@ -113,6 +114,7 @@ public final class Hosting {
         facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
         turns.residents = new Residents(vats, heap, sessions, protocol.homes);
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
+        decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
         lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         scheduler =

@@ -87,6 +87,11 @@ public final class Moving {
         return leaving.stops.since(timeMillis);
     }
 
+    /** Whether a vat is leaving or arriving, or left so lately that its target may have reported before it came. */
+    public boolean isActive() {
+        return !moves.isEmpty() || leaving.stops.hasRecent();
+    }
+
     public List<VatMove> takeDepartures() {
         return leaving.takeDepartures();
     }

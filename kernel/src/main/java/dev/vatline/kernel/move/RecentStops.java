@@ -11,6 +11,7 @@ import java.util.List;
 /** The vats that this leader has lately stopped for a move. A list that was read meanwhile may lack them. */
 final class RecentStops {
     private static final int MOST = 4096;
+    private static final long RECENT_MILLIS = 5_000;
 
     private record Stop(long vat, long timeMillis) {}
 
@@ -30,6 +31,10 @@ final class RecentStops {
         if (stops.size() > MOST) {
             forgottenMillis = stops.remove().timeMillis;
         }
+    }
+
+    boolean hasRecent() {
+        return !stops.isEmpty() && store.timeMillis() - stops.getLast().timeMillis < RECENT_MILLIS;
     }
 
     List<Fact> since(long timeMillis) {

@@ -101,6 +101,9 @@ public final class Requests {
     /** Runs a request, and returns what the client owes for it. */
     Debt run(Session session, Principal principal, FromClient.Request request) {
         Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
+        if (trace != null) {
+            observer.acted(session.id, request.acts(), Outcome.Data.NOTHING);
+        }
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
         long reach = session.reach(request.acts().size());

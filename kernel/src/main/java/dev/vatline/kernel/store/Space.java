@@ -147,7 +147,9 @@ public enum Space {
     /** (vat, 0): a vat that came with a version of its program to which this kernel had yet to switch. */
     VATS_AHEAD(69),
     /** (tab, 0): what a call that is here owes for answers that came after it was sent. */
-    TABS(70);
+    TABS(70),
+    /** (0, 0): what operators' latest decisions on parked turns and failures came to. */
+    DECISIONS(71);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.flow.Grants;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** The mail that each vat's last slice left it to do or that has come since, as {@link Grants} count it. This is not stored. */
 final class RunnableMail {
@@ -26,6 +27,10 @@ final class RunnableMail {
 
     long work() {
         return work;
+    }
+
+    Set<Long> vats() {
+        return counts.keySet();
     }
 
     void notePosted(long vat) {

@@ -266,6 +266,9 @@ public final class Turns {
             }
             Outcome.Failure breach = breachBy(turn);
             Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
+            if (trace() != null) {
+                observer.acted(vat.id, turn.acts(), outcome);
+            }
             observer.turnEnded(this, outcome);
             if (breach == null && !turn.isParked()) {
                 if (!seenFailures.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
+import dev.vatline.kernel.Workload;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -74,19 +75,26 @@ public final class VatMeters {
         return share;
     }
 
-    /** The vats and sessions that took the most time, and of equal ones those with the most calls. */
-    public List<VatLoad> busiest(int limit) {
+    /** The vats and sessions that are highest in an order. */
+    public List<VatLoad> busiest(int limit, Comparator<VatLoad> order) {
         return Stream.concat(present.keySet().stream(), earlier.keySet().stream())
                 .distinct()
                 .filter(vat -> vat != Names.systemVat(Names.maker(vat)))
                 .map(vat -> of(vat, ""))
-                .sorted(Comparator.comparingLong(VatLoad::nanos)
-                        .thenComparingLong(VatLoad::calls)
-                        .thenComparingLong(VatLoad::vat)
-                        .reversed())
+                .sorted(order.thenComparingLong(VatLoad::vat).reversed())
                 .filter(load -> vats.isOpen(load.vat()))
                 .limit(limit)
                 .map(load -> of(load.vat(), vats.nameOf(load.vat())))
+                .toList();
+    }
+
+    public List<Workload.Inbox> longestInboxes(int limit) {
+        return vats.withWork()
+                .filter(vat -> !Names.isSystemVat(vat.id))
+                .map(vat -> new Workload.Inbox(of(vat.id, vat.name), vat.inbox.length() + vat.notices.length()))
+                .filter(inbox -> inbox.waiting() > 0)
+                .sorted(Comparator.comparingLong(Workload.Inbox::waiting).reversed())
+                .limit(limit)
                 .toList();
     }
 

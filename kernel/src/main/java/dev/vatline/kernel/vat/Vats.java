@@ -16,6 +16,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The vats of this kernel, and what waits for each of them. */
 public final class Vats implements Mailboxes {
@@ -118,6 +119,11 @@ public final class Vats implements Mailboxes {
     @Override
     public long runnableMail() {
         return runnableMail.work();
+    }
+
+    /** The vats that have had mail since their last slice, or that it left with more to do. */
+    Stream<Vat> withWork() {
+        return runnableMail.vats().stream().map(id -> vats.peek(id, 0)).filter(Objects::nonNull);
     }
 
     private static void countAnswer(Vat vat, Mail mail, int change) {

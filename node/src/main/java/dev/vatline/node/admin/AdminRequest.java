@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** What an operator can ask of a cluster, through any of its nodes. */
 public sealed interface AdminRequest {
@@ -32,8 +33,9 @@ public sealed interface AdminRequest {
      * Deals with some of a kernel's parked turns or unobserved failures, in this order. Gets {@link AdminReply.Decided}.
      *
      * @param reason why they are failed
+     * @param decision a random number. A request that is sent again with it gets the first one's answer, and does nothing.
      */
-    record Decide(int kernel, Action action, long[] ids, String reason) implements Change {
+    record Decide(int kernel, Action action, long[] ids, String reason, long decision) implements Change {
         public static final int MOST_IDS = 1000;
 
         /** Only a failure can be dismissed, and only a parked turn can be failed. */
@@ -41,6 +43,11 @@ public sealed interface AdminRequest {
             RETRY,
             DISMISS,
             FAIL
+        }
+
+        /** The number always takes as many bytes, so that a simulation's packets and files repeat in size. */
+        public Decide(int kernel, Action action, long[] ids, String reason) {
+            this(kernel, action, ids, reason, ThreadLocalRandom.current().nextLong(1L << 62, Long.MAX_VALUE));
         }
 
         public static Decide of(int kernel, Action action, long... ids) {

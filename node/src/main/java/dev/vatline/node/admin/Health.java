@@ -1,20 +1,26 @@
 package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Workload;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,15 +135,29 @@ public final class Health {
 
     /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
     public List<String> waitingWork() {
-        List<Census> censuses = censuses();
-        long parked = censuses.stream().mapToLong(Census::parkedTurns).sum();
-        long stalled = censuses.stream().mapToLong(Census::stalledTurns).sum();
-        long failures = censuses.stream().mapToLong(Census::failures).sum();
+        List<String> work = waitingWork(total(Census::parkedTurns), total(Census::failures));
+        return movesVats()
+                ? work.stream()
+                        .map(line -> "roughly, since vats are moving, " + line)
+                        .toList()
+                : work;
+    }
+
+    /** Whether a vat may have been in two kernels, or in none, when they reported. Their counts then do not add up. */
+    public boolean movesVats() {
+        return reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .anyMatch(Workload::movesVats);
+    }
+
+    /** As {@link #waitingWork()}, with counts that were made by id. */
+    public List<String> waitingWork(long parked, long failures) {
         List<String> work = new ArrayList<>();
         if (parked > 0) {
-            // A move hands over the rows of these two counts at different moments.
-            work.add("parked turns: %d, with %d more waiting behind them. See `vatline parked`"
-                    .formatted(parked, Math.max(0, stalled - parked)));
+            String behind = movesVats()
+                    ? ""
+                    : ", with %d more waiting behind them".formatted(total(Census::stalledTurns) - parked);
+            work.add("parked turns: %d%s. See `vatline parked`".formatted(parked, behind));
         }
         if (failures > 0) {
             work.add("failures that nobody observed: %d. See `vatline failures`".formatted(failures));
@@ -145,9 +165,14 @@ public final class Health {
         return work;
     }
 
+    private long total(ToLongFunction<Census> table) {
+        return censuses().stream().mapToLong(table).sum();
+    }
+
     /** All that is wrong or unfinished with nodes and replicas, in words. When there is nothing, any one node may be stopped. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
+        problems.addAll(CertificateWarnings.of(reports, CertificateExpiry::hasPassed));
         addSilentNodes(problems);
         if (isUnfounded()) {
             problems.addFirst(FoundingCheck.UNFOUNDED);
@@ -190,7 +215,20 @@ public final class Health {
                 .flatMap(node -> node.clock().kernels().stream())
                 .filter(ClockReport.KernelTime::isAhead)
                 .map(ClockReport.KernelTime::describe);
-        return Stream.concat(consequences().stream(), ofTime).toList();
+        Stream<String> ofInboxes = reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .flatMap(kernel -> kernel.inboxes().stream())
+                .filter(Workload.Inbox::isFarBehind)
+                .sorted(Comparator.comparingLong(Workload.Inbox::waiting).reversed())
+                .map(inbox -> "the vat %s is %d messages behind. See `vatline vats --by backlog`"
+                        .formatted(Labels.printable(inbox.load().name()), inbox.waiting()));
+        return Stream.of(
+                        consequences().stream(),
+                        CertificateWarnings.of(reports, CertificateExpiry::comesSoon).stream(),
+                        ofTime,
+                        ofInboxes)
+                .flatMap(Function.identity())
+                .toList();
     }
 
     /** What the faults mean for calls. */

@@ -24,6 +24,10 @@ public record KernelChanges(Kernel kernel, String who) {
 
     /** Returns how many of the parked turns and failures were there to be dealt with. */
     public int decide(AdminRequest.Decide request) {
+        return kernel.decideOnce(request.decision(), () -> carryOut(request));
+    }
+
+    private int carryOut(AdminRequest.Decide request) {
         Map<Kind, List<String>> decided = new LinkedHashMap<>();
         for (long id : request.ids()) {
             Kind kind = kindOf(id);

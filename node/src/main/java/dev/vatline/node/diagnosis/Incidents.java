@@ -7,6 +7,7 @@ import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.node.admin.Health;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,19 @@ public record Incidents(
 
     /** The oldest few, of {@code total}. */
     public record Listing(List<Incident> oldest, long total) {}
+
+    /** {@link Health#waitingWork()}, counted by id if vats are moving and every kernel answers. */
+    public static List<String> waitingWork(Health health, Supplier<Probe> probes) {
+        if (!health.movesVats() || !health.isServing()) {
+            return health.waitingWork();
+        }
+        Probe probe = probes.get();
+        long parked =
+                new Incidents(probe, Space.PARKED_TURNS, null, null).locateAll().size();
+        long failures =
+                new Incidents(probe, Space.FAILURES, null, null).locateAll().size();
+        return probe.silentKernels().isEmpty() ? health.waitingWork(parked, failures) : health.waitingWork();
+    }
 
     public Listing list(int limit) {
         PriorityQueue<Incident> kept = new PriorityQueue<>(OLDEST_FIRST.reversed());
@@ -94,12 +109,7 @@ public record Incidents(
         long[] moved = Arrays.stream(ids)
                 .filter(id -> now.containsKey(id) && !Objects.equals(now.get(id), seen.get(id)))
                 .toArray();
-        // A request whose answer is lost is sent again, and then finds its work done.
-        long gone = Arrays.stream(ids)
-                .filter(id -> seen.containsKey(id) && !now.containsKey(id))
-                .count();
-        long done = probe.silentKernels().isEmpty() ? Math.max(count, gone) : count;
-        return moved.length == 0 ? done : done + follow(action, moved, now, reason);
+        return moved.length == 0 ? count : count + follow(action, moved, now, reason);
     }
 
     private long decide(Decide.Action action, long[] ids, LongToIntFunction kernelOf, String reason) {

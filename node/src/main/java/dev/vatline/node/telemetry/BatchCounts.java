@@ -19,6 +19,7 @@ final class BatchCounts {
         String failure = "";
         List<Long> via = List.of();
         long result;
+        TraceSpan.Sequels sequels = TraceSpan.Sequels.NONE;
         long ranMicros;
 
         Draft(Trace parent, long id, Loop loop) {
@@ -41,6 +42,7 @@ final class BatchCounts {
                     failure,
                     via,
                     result,
+                    sequels,
                     startMicros,
                     ranMicros,
                     (nowNanos - startNanos) / 1_000);

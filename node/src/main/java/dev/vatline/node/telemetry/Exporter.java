@@ -1,18 +1,25 @@
 package dev.vatline.node.telemetry;
 
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +35,8 @@ public final class Exporter implements AutoCloseable {
     private static final Duration GATHER = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration LAST_CHANCE = Duration.ofSeconds(1);
+    private static final int LONGEST_PAUSE_SECONDS = 60;
+    private static final int ANSWER_BYTES = 1 << 20;
     private static final int ATTEMPTS = 5;
     private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
 
@@ -89,7 +98,9 @@ public final class Exporter implements AutoCloseable {
             try (HttpClient http =
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
                 while (true) {
-                    (post(http, batch) ? exported : dropped).add(batch.size());
+                    int kept = post(http, batch);
+                    exported.add(kept);
+                    dropped.add(batch.size() - kept);
                     batch = nextBatch();
                 }
             }
@@ -107,28 +118,53 @@ public final class Exporter implements AutoCloseable {
         return batch;
     }
 
-    private boolean post(HttpClient http, List<TraceSpan> batch) throws InterruptedException {
+    /** Returns how many of the spans the collector kept. */
+    private int post(HttpClient http, List<TraceSpan> batch) throws InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(collector)
-                .timeout(PATIENCE)
                 .header("Content-Type", "application/x-protobuf")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Otlp.encode(resource, batch)));
         if (authorization != null) {
             request.header("Authorization", authorization);
         }
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+            Duration pause = GATHER.multipliedBy(1L << attempt);
             try {
-                int status = http.send(request.build(), HttpResponse.BodyHandlers.discarding())
-                        .statusCode();
-                note(status / 100 == 2 ? null : "it answered " + status);
-                if (!RETRIED_STATUSES.contains(status)) {
-                    return status / 100 == 2;
+                HttpResponse<byte[]> answer = send(http, request.build());
+                if (answer.statusCode() / 100 == 2) {
+                    int rejected = Math.clamp(Otlp.rejectedSpans(answer.body()), 0, batch.size());
+                    note(rejected == 0 ? null : "it rejected " + rejected + " of " + batch.size());
+                    return batch.size() - rejected;
                 }
-            } catch (IOException e) {
-                note(e.toString());
+                note("it answered " + answer.statusCode());
+                if (!RETRIED_STATUSES.contains(answer.statusCode())) {
+                    return 0;
+                }
+                pause = Collections.max(List.of(pause, pauseAskedFor(answer.headers())));
+            } catch (ExecutionException | TimeoutException e) {
+                note(Objects.requireNonNullElse(e.getCause(), e).toString());
             }
-            Thread.sleep(GATHER.multipliedBy(1L << attempt));
+            Thread.sleep(pause);
         }
-        return false;
+        return 0;
+    }
+
+    /** A request's own timeout ends with the answer's headers, and would wait for its body for ever. */
+    private static HttpResponse<byte[]> send(HttpClient http, HttpRequest request)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Future<HttpResponse<byte[]>> answer =
+                http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_BYTES));
+        try {
+            return answer.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } finally {
+            answer.cancel(true);
+        }
+    }
+
+    static Duration pauseAskedFor(HttpHeaders headers) {
+        return headers.firstValue("Retry-After")
+                .filter(seconds -> seconds.matches("\\d{1,9}"))
+                .map(seconds -> Duration.ofSeconds(Math.min(Integer.parseInt(seconds), LONGEST_PAUSE_SECONDS)))
+                .orElse(Duration.ZERO);
     }
 
     /** Logs once when the collector fails, and once when it is back. */

@@ -6,9 +6,12 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Values;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times one kernel's work. Like everything else, none of it is seen until its batch has committed. */
@@ -45,6 +48,7 @@ public final class Recorder implements Observer {
         Trace given = offered == null || (offered.traceHigh() | offered.traceLow()) == 0 ? null : offered.atStart();
         Trace trace = given == null ? tracer.sample() : given;
         BatchCounts.Draft draft = trace == null ? null : open(trace);
+        running = draft;
         if (draft == null) {
             // Nobody knows of a trace that was started here, so it can be dropped.
             return given;
@@ -56,6 +60,7 @@ public final class Recorder implements Observer {
     @Override
     public @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
         if (trace == null || !trace.isShallowerThan(MAX_DEPTH)) {
+            running = null;
             return null;
         }
         running = open(trace);
@@ -68,6 +73,32 @@ public final class Recorder implements Observer {
                 .toList();
         running.result = result;
         return trace.under(running.id);
+    }
+
+    @Override
+    public void acted(long vat, List<Act> acts, Outcome outcome) {
+        BatchCounts.Draft draft = running;
+        if (draft != null) {
+            Stream<Long> returned = outcome instanceof Outcome.Reference(long name) ? promises(name) : Stream.empty();
+            draft.sequels = new TraceSpan.Sequels(
+                    vat,
+                    Stream.concat(returned, acts.reversed().stream().flatMap(Recorder::sequelsOf))
+                            .distinct()
+                            .limit(KEPT_PROMISES)
+                            .toList());
+        }
+    }
+
+    private static Stream<Long> sequelsOf(Act act) {
+        return switch (act) {
+            case Act.Send send -> promises(send.result(), send.target());
+            case Act.Await step -> Stream.of(step.id());
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<Long> promises(Long... names) {
+        return Stream.of(names).filter(name -> name != Names.NONE && Names.isPromise(name));
     }
 
     @Override

@@ -30,11 +30,17 @@ public record TraceSpan(
         String failure,
         List<Long> via,
         long result,
+        Sequels sequels,
         long startMicros,
         long ranMicros,
         long committedMicros) {
     /** Stands for the vat in a turn of the directory. */
     public static final String DIRECTORY = "(directory)";
+
+    /** A few of the promises and steps through which a vat's turn goes on. Its trace has not ended while one of them waits. */
+    public record Sequels(long vat, List<Long> names) {
+        public static final Sequels NONE = new Sequels(0, List.of());
+    }
 
     public enum Kind {
         REQUEST,

@@ -6,6 +6,9 @@ import dev.vatline.platform.ProcFile;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 
 /**
  * What a node's process has used since it started.
@@ -14,11 +17,17 @@ import java.nio.file.Path;
  * @param residentBytes now; zero except on Linux
  * @param webPort zero if it has none
  */
-public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long residentBytes, int webPort) {
+public record Usage(
+        long cpuNanos,
+        long allocatedBytes,
+        long pauseMillis,
+        long residentBytes,
+        int webPort,
+        List<CertificateExpiry> certificates) {
     /** That of a simulated node. */
-    public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0, List.of());
 
-    public static Usage ofThisProcess(int webPort) {
+    public static Usage ofThisProcess(int webPort, Map<String, Instant> certificateExpiries) {
         return new Usage(
                 ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
                 ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
@@ -27,6 +36,9 @@ public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long r
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
                 ProcFile.bytes(ProcFile.labelled(Path.of("/proc/self/status"), "VmRSS:")),
-                webPort);
+                webPort,
+                certificateExpiries.entrySet().stream()
+                        .map(expiry -> CertificateExpiry.of(expiry.getKey(), expiry.getValue(), Instant.now()))
+                        .toList());
     }
 }

@@ -3,10 +3,14 @@ package dev.vatline.node.telemetry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.opentelemetry.proto.collector.trace.v1.ExportTracePartialSuccess;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceResponse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpHeaders;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +20,33 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ExporterTest {
     private static final TraceSpan SPAN = new TraceSpan(
-            new TraceId(1, 2), 3, 0, TraceSpan.Kind.CALL, 0, 0, "bank", "open", "", List.of(), 0, 5, 6, 7);
+            new TraceId(1, 2),
+            3,
+            0,
+            TraceSpan.Kind.CALL,
+            0,
+            0,
+            "bank",
+            "open",
+            "",
+            List.of(),
+            0,
+            TraceSpan.Sequels.NONE,
+            5,
+            6,
+            7);
 
     /** The status of each answer. The collector hangs until there is one. */
     private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();
 
     private final BlockingQueue<String> authorizations = new LinkedBlockingQueue<>();
+    private volatile byte[] answer = {};
     private HttpServer collector;
     private Exporter exporter;
 
@@ -35,7 +56,8 @@ class ExporterTest {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
                 authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
-                exchange.sendResponseHeaders(statuses.take(), -1);
+                exchange.sendResponseHeaders(statuses.take(), 0);
+                exchange.getResponseBody().write(answer);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
@@ -76,6 +98,26 @@ class ExporterTest {
         statuses.addAll(Collections.nCopies(100, 200));
         awaitSettled(1 + Exporter.QUEUED_SPANS + 500);
         assertThat(exporter.exported()).isEqualTo(1 + Exporter.QUEUED_SPANS);
+    }
+
+    @Test
+    void spansThatTheCollectorRejectsCountAsDropped() throws InterruptedException {
+        answer = ExportTraceServiceResponse.newBuilder()
+                .setPartialSuccess(ExportTracePartialSuccess.newBuilder().setRejectedSpans(1))
+                .build()
+                .toByteArray();
+        statuses.add(200);
+        exporter.offer(SPAN);
+        awaitSettled(1);
+
+        assertThat(List.of(exporter.exported(), exporter.dropped())).containsExactly(0L, 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, PT5S", "86400, PT1M", "soon, PT0S", "-1, PT0S"})
+    void aCollectorCanAskForAPauseOfUpToAMinute(String retryAfter, Duration pause) {
+        assertThat(Exporter.pauseAskedFor(HttpHeaders.of(Map.of("retry-after", List.of(retryAfter)), (_, _) -> true)))
+                .isEqualTo(pause);
     }
 
     private void awaitSettled(int spans) throws InterruptedException {

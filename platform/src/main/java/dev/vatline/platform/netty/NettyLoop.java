@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -159,8 +160,29 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final class Rounds extends SingleThreadIoEventLoop {
         final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
+        private final AtomicInteger addingThreads = new AtomicInteger();
+
         Rounds(ThreadFactory threads) {
             super(null, threads, Sockets.poller());
+        }
+
+        @Override
+        protected void addTask(Runnable task) {
+            addingThreads.incrementAndGet();
+            try {
+                super.addTask(task);
+            } finally {
+                addingThreads.decrementAndGet();
+            }
+        }
+
+        /** A thread that found the loop open can add its task after the last round. Netty would warn of that task. */
+        @Override
+        protected boolean confirmShutdown() {
+            while (isShutdown() && addingThreads.get() > 0) {
+                Thread.onSpinWait();
+            }
+            return super.confirmShutdown();
         }
 
         @Override

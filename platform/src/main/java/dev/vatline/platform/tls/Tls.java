@@ -57,20 +57,28 @@ public final class Tls {
         return Pem.certificate(certificateFile).getNotAfter().toInstant();
     }
 
-    /** Refuses files that are damaged, out of date or do not belong together, and names the file. */
-    public static Tls forNode(Path authorityFile, Path certificateFile, Path keyFile) {
-        X509Certificate authority = Pem.certificate(authorityFile);
+    /** Refuses a certificate that has expired or is not valid yet. */
+    public static void requireCurrent(Path certificateFile) {
         X509Certificate certificate = Pem.certificate(certificateFile);
-        PrivateKey key = Pem.key(keyFile);
         try {
             certificate.checkValidity();
-            certificate.verify(authority.getPublicKey());
         } catch (CertificateExpiredException | CertificateNotYetValidException outOfDate) {
             throw new IllegalArgumentException(
                     certificateFile + " is valid only from "
                             + certificate.getNotBefore().toInstant() + " to "
                             + certificate.getNotAfter().toInstant(),
                     outOfDate);
+        }
+    }
+
+    /** Refuses files that are damaged, out of date or do not belong together, and names the file. */
+    public static Tls forNode(Path authorityFile, Path certificateFile, Path keyFile) {
+        X509Certificate authority = Pem.certificate(authorityFile);
+        X509Certificate certificate = Pem.certificate(certificateFile);
+        PrivateKey key = Pem.key(keyFile);
+        requireCurrent(certificateFile);
+        try {
+            certificate.verify(authority.getPublicKey());
         } catch (GeneralSecurityException foreign) {
             throw new IllegalArgumentException(
                     certificateFile + " was not issued by the authority in " + authorityFile, foreign);

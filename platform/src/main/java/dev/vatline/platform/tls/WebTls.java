@@ -1,5 +1,6 @@
 package dev.vatline.platform.tls;
 
+import dev.vatline.platform.PrivateFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -13,9 +14,10 @@ import javax.net.ssl.SSLException;
 public final class WebTls {
     private WebTls() {}
 
-    /** As {@link #context}, and shakes hands with itself, which shows whether the key is the certificate's. */
+    /** As {@link #context}, for a key that is private, and that a handshake shows to be the certificate's. */
     public static SslContext triedContext(Path certificateFile, Path keyFile) {
         SslContext context = context(certificateFile, keyFile);
+        PrivateFiles.requirePrivate(keyFile);
         try {
             var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
             var client = new EmbeddedChannel(SslContextBuilder.forClient()

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.diagnosis.UnfinishedTraces;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
@@ -25,6 +28,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,10 @@ class TracingTest {
         Promise<Integer> countDown(int left);
 
         Promise<Void> refuse();
+
+        Promise<Integer> hold();
+
+        Promise<Void> letGo();
     }
 
     interface HopSteps {
@@ -54,6 +62,20 @@ class TracingTest {
 
     static final class SavedHop extends Durable<HopSteps> implements Hop, HopSteps {
         private Hop next;
+        private Resolver<Integer> held;
+
+        @Override
+        public Promise<Integer> hold() {
+            Deferred<Integer> deferred = newPromise();
+            held = deferred.resolver();
+            return deferred.promise();
+        }
+
+        @Override
+        public Promise<Void> letGo() {
+            held.resolve(1);
+            return Promise.done();
+        }
 
         @Override
         public Promise<Void> link(Hop next) {
@@ -257,6 +279,22 @@ class TracingTest {
         assertThat(health.mayBeCutOff()).isTrue();
         assertThat(health.notices()).anyMatch(notice -> notice.contains("the rest may be serving"));
         assertThat(new Operator(world, "west").health().mayBeCutOff()).isFalse();
+    }
+
+    @Test
+    void aTraceIsUnfinishedUntilItsPromiseResolves() {
+        Promise<Integer> held = client.traced(SAMPLED, west::hold);
+        world.settle();
+        assertThat(unfinished()).containsExactly(TRACE);
+
+        client.await(west.letGo());
+        client.await(held);
+        assertThat(unfinished()).isEmpty();
+    }
+
+    private Set<TraceId> unfinished() {
+        var probe = new dev.vatline.node.diagnosis.Probe(world.operator("east"), world::await, (_, _) -> {});
+        return UnfinishedTraces.among(probe, spans());
     }
 
     private List<String> unheard(long startMicros) {

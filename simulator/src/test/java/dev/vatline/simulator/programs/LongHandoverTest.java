@@ -12,6 +12,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.MoveProgress;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
@@ -76,16 +77,24 @@ class LongHandoverTest {
     }
 
     @Test
-    void noCountIsNegative() {
+    void everyParkedTurnIsCountedOnceThroughoutTheMove() {
         while (!moved.isDone()) {
-            assertThat(waitingWork()).noneMatch(line -> line.contains("with -"));
+            assertThat(waitingWork())
+                    .singleElement()
+                    .asString()
+                    .startsWith("parked turns: 3000")
+                    .doesNotContain("with -");
+            world.run(Duration.ofMillis(10));
         }
+        world.run(Duration.ofSeconds(10));
 
         assertThat(waitingWork()).singleElement().asString().startsWith("parked turns: 3000, with 0 more");
     }
 
     private List<String> waitingWork() {
         AdminReply reports = world.await(world.operator("east").ask(new AdminRequest.Status()));
-        return new Health((AdminReply.Reports) reports).waitingWork();
+        return Incidents.waitingWork(
+                new Health((AdminReply.Reports) reports),
+                () -> new Probe(world.operator("east"), world::await, (_, _) -> {}));
     }
 }

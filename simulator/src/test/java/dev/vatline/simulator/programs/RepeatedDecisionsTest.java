@@ -13,6 +13,7 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.programs.RetriedFailuresTest.Book;
 import dev.vatline.simulator.programs.RetriedFailuresTest.Ledger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -38,5 +39,20 @@ class RepeatedDecisionsTest {
         assertThat(failures.decide(action, first, "")).isOne();
         assertThat(failures.decide(action, first, "")).isZero();
         assertThat(failures.decideAll(action, "")).isOne();
+    }
+
+    @Test
+    void aRetryDoesNotCountWhatAnotherOperatorHasJustDismissed() {
+        Administration overtaken = (request, patience) -> request instanceof Decide retry
+                ? operator.ask(Decide.of(retry.kernel(), Decide.Action.DISMISS, retry.ids()), patience)
+                        .thenCompose(_ -> operator.ask(request, patience))
+                : operator.ask(request, patience);
+        Book book = client.create("a", Book.class, Blueprint.of(Ledger.class));
+        book.write("first");
+        client.await(book.open());
+        var failures = new Incidents(new Probe(overtaken, world::await, (_, _) -> {}), Space.FAILURES, null, null);
+        assertThat(failures.list(1).total()).isOne();
+
+        assertThat(failures.decideAll(Decide.Action.RETRY, "")).isZero();
     }
 }

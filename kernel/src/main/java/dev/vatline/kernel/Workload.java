@@ -1,0 +1,23 @@
+package dev.vatline.kernel;
+
+import java.util.List;
+
+/**
+ * What a kernel tells an operator of its vats' work.
+ *
+ * @param busiest the few vats and sessions that have lately taken the most time, and the few with the most calls
+ * @param inboxes the few longest
+ * @param movesVats whether a vat is leaving or arriving, or has just left
+ */
+public record Workload(int kernel, List<VatLoad> busiest, List<Inbox> inboxes, boolean movesVats) {
+    /** What waits is mail that the vat has not read, and steps that are ready to run. */
+    public record Inbox(VatLoad load, long waiting) {
+        private static final int FAR_SECONDS = 5;
+        private static final int FAR_MESSAGES = 100;
+
+        /** Whether it is long, and would take seconds at the vat's recent pace. */
+        public boolean isFarBehind() {
+            return waiting >= Math.max(FAR_MESSAGES, FAR_SECONDS * load.callsPerSecond());
+        }
+    }
+}

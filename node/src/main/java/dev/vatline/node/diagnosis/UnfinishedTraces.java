@@ -1,0 +1,57 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Finds the traces that still wait. Spans show only what has run, so their kernels are asked what became of the rest. */
+public final class UnfinishedTraces {
+    private UnfinishedTraces() {}
+
+    public static Set<TraceId> among(Probe probe, List<TraceSpan> spans) {
+        Map<Long, Set<TraceId>> traces = new HashMap<>();
+        Map<Integer, List<Range>> rows = new TreeMap<>();
+        for (TraceSpan span : spans) {
+            for (long name : span.sequels().names()) {
+                traces.computeIfAbsent(name, _ -> new HashSet<>()).add(span.trace());
+                rows.computeIfAbsent(span.kernel(), _ -> new ArrayList<>())
+                        .addAll(rowsOf(span.sequels().vat(), name));
+            }
+        }
+        rows.keySet().retainAll(probe.kernels());
+        Map<Integer, Query> queries = new TreeMap<>();
+        rows.forEach((kernel, ranges) -> queries.put(kernel, Query.of(ranges.toArray(Range[]::new))));
+        Set<TraceId> unfinished = new HashSet<>();
+        probe.sweep(queries, (_, fact) -> {
+            unfinished.addAll(traces.getOrDefault(waiting(fact), Set.of()));
+            return true;
+        });
+        return unfinished;
+    }
+
+    private static List<Range> rowsOf(long vat, long name) {
+        return Names.isPromise(name)
+                ? List.of(Range.row(Space.ENTRIES, vat, name), Range.row(Space.PLACES, name, 0))
+                : List.of(Range.row(Space.CONTINUATIONS, vat, name));
+    }
+
+    private static long waiting(Fact fact) {
+        return switch (fact) {
+            case Fact.Holding entry when entry.isUnresolved() -> entry.name();
+            case Fact.Home place when !place.isResolved() -> place.name();
+            case Fact.Continuing step when !step.hasFailed() -> step.id();
+            default -> Names.NONE;
+        };
+    }
+}
