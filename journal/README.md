@@ -82,6 +82,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Libraries](libraries.md) | Judging a library as it runs, its static caches, saving its types, and vats' logs |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
+| [Holders' rights](holders-rights.md) | Why a holder's rights only widen, and outlive its tokens |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |
 | [Client](client.md) | Naming results, and noticing a silent node |

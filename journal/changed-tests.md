@@ -430,4 +430,5 @@ Each was read by a model that did not write it.
 | `OnceTest.savedFailsForOtherArguments*` | Its slow target resolves in the end | The same refusal |
 | `SavedKeysTest` | Under a key of format 2, another request is `UNKNOWN` and not `NOT_RUN`. So is a true retry with a set of alike items, which got its result | Weaker, and never wrong. Nothing runs twice |
 | `OwnPromiseTypesTest`'s constructor | It states its type, and another case demands the refusal without one. It had been expected to fail, and did so for another reason: no blueprint could pass a resolver | Stricter |
+| `KeyLifetimeTest`'s narrower tokens | None can be issued now. One case uses equal rights, one demands the refusal, and `aNarrowerTokenIsNotTold*` moved to `SavedTokensTest`, whose folder has such a token | As strict |
 | `IgnoredResultsTest.aFailureThatAClientSaw*` | It was expected to fail, and now asserts the marked entry that the guarantees state | No process can act and record that elsewhere atomically |

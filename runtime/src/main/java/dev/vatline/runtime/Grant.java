@@ -3,6 +3,7 @@ package dev.vatline.runtime;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a client's token allows. The node that checks the token encodes this into the connection's principal, and hosts
@@ -21,6 +22,33 @@ public record Grant(String holder, boolean administer, List<String> names) {
 
     public boolean mayLookUp(String name) {
         return matches(names, name);
+    }
+
+    /** Whether it allows all that another does. One that can administer does, since it can make any token. */
+    public boolean covers(Grant other) {
+        return administer || (!other.administer && other.names.stream().allMatch(this::coversPattern));
+    }
+
+    /** The rights of both. */
+    public Grant with(Grant more) {
+        List<String> added =
+                more.names.stream().filter(pattern -> !coversPattern(pattern)).toList();
+        return new Grant(
+                holder,
+                administer || more.administer,
+                Stream.concat(names.stream(), added.stream()).toList());
+    }
+
+    private boolean coversPattern(String pattern) {
+        return pattern.endsWith("*")
+                ? matches(
+                        names.stream().filter(own -> own.endsWith("*")).toList(),
+                        pattern.substring(0, pattern.length() - 1))
+                : mayLookUp(pattern);
+    }
+
+    public String describe() {
+        return "holder " + holder + ", names " + names + (administer ? ", may administer" : "");
     }
 
     /** Whether a name is one of these, or starts with one that ends in {@code *}. */

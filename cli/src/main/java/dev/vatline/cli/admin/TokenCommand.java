@@ -2,6 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
+import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
@@ -26,14 +27,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline token}. A secret is made here and written to a private file. The cluster gets only its digest. */
-@Command(name = "token", description = "Create, list and revoke the tokens that clients connect with.")
+@Command(name = "token", description = "Create, list, widen and revoke the tokens that clients connect with.")
 public final class TokenCommand {
     private static final String FILE = "A new file for the secret, which only you can read.";
 
     /** Long enough for a node that cannot reach the keepers to have asked its peers. */
     private static final Duration CONFIRMING = Duration.ofSeconds(8);
 
-    record Row(String name, String holder, boolean administer, List<String> names) {}
+    record Row(String name, String holder, boolean administer, List<String> names, boolean suspended) {}
 
     record Listing(List<Row> tokens) {}
 
@@ -73,14 +74,8 @@ public final class TokenCommand {
         if (names == null && !administer) {
             throw new IllegalArgumentException("this token could do nothing: give --names, or --administer");
         }
-        List<String> patterns =
-                names == null ? List.of("*") : names.stream().map(String::strip).toList();
-        for (String pattern : patterns) {
-            if (pattern.isEmpty() || pattern.substring(0, pattern.length() - 1).contains("*")) {
-                throw new IllegalArgumentException("\"" + pattern + "\" is neither a name nor a prefix that ends in *");
-            }
-        }
-        Grant grant = new Grant(holder == null ? name : holder, administer, patterns);
+        Grant grant =
+                new Grant(holder == null ? name : holder, administer, names == null ? List.of("*") : patterns(names));
         try (Operator operator = new Operator(cluster)) {
             Token token = new Token(name, writeSecret(file), grant);
             issue(
@@ -92,6 +87,41 @@ public final class TokenCommand {
                             .join());
         }
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
+    }
+
+    @Command(
+            name = "widen",
+            description =
+                    "Give all of a holder's tokens more rights, and every right that it has had. That ends their suspension.")
+    void widen(
+            @Parameters(paramLabel = "HOLDER") String holder,
+            @Option(
+                            names = "--names",
+                            paramLabel = "VAT",
+                            split = ",",
+                            description = "More vats that they may look up.")
+                    @Nullable
+                    List<String> names,
+            @Mixin ClusterOptions cluster)
+            throws IOException {
+        Grant more = new Grant(holder, false, names == null ? List.of() : patterns(names));
+        try (Operator operator = new Operator(cluster)) {
+            operator.amend(new Amendment.Widen(more));
+            charter(operator).tokens().stream()
+                    .filter(token -> token.isOf(holder))
+                    .forEach(token -> System.out.println("The token " + token.name() + " now has the "
+                            + token.grant().describe() + "."));
+        }
+    }
+
+    private static List<String> patterns(List<String> names) {
+        List<String> patterns = names.stream().map(String::strip).toList();
+        for (String pattern : patterns) {
+            if (pattern.isEmpty() || pattern.substring(0, pattern.length() - 1).contains("*")) {
+                throw new IllegalArgumentException("\"" + pattern + "\" is neither a name nor a prefix that ends in *");
+            }
+        }
+        return patterns;
     }
 
     @Command(name = "list", description = "List the tokens and their rights. Exits with 1 if the list may be old.")
@@ -115,16 +145,23 @@ public final class TokenCommand {
     static void print(AdminReply map, Supplier<List<Token>> copy, boolean json, Consumer<String> out) {
         List<Token> tokens =
                 map instanceof AdminReply.Chartered current ? current.charter().tokens() : copy.get();
+        Holders holders = map instanceof AdminReply.Chartered current
+                ? current.charter().holders()
+                : new Holders(tokens, List.of());
         List<Row> rows = tokens.stream()
                 .map(token -> new Row(
                         token.name(),
                         token.grant().holder(),
                         token.grant().administer(),
-                        token.grant().names()))
+                        token.grant().names(),
+                        holders.suspend(token)))
                 .toList();
         Columns columns = new Columns("NAME", "HOLDER", "ADMINISTER", "NAMES");
-        rows.forEach(
-                row -> columns.add(row.name, row.holder, row.administer ? "yes" : "no", String.join(",", row.names)));
+        rows.forEach(row -> columns.add(
+                row.name + (row.suspended ? " (suspended)" : ""),
+                row.holder,
+                row.administer ? "yes" : "no",
+                String.join(",", row.names)));
         out.accept(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
         if (!(map instanceof AdminReply.Chartered)) {
             throw new IllegalStateException("this is one node's copy, which may be old: the map did not answer");

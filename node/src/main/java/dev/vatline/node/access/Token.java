@@ -16,6 +16,14 @@ public record Token(String name, String digest, Grant grant) {
         return new Principal(grant.holder(), grant.encode());
     }
 
+    public boolean isOf(String holder) {
+        return grant.holder().equals(holder);
+    }
+
+    public Token withGrant(Grant other) {
+        return new Token(name, digest, other);
+    }
+
     public void write(Encoder out) {
         out.text(name).text(digest).bytes(grant.encode());
     }

@@ -63,11 +63,9 @@ public record KeeperEntries(Rows rows) {
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
             case Amendment.Issue(Token token) ->
-                List.of(
-                        "token create",
-                        token.name(),
-                        "holder " + token.grant().holder() + ", names "
-                                + token.grant().names() + (token.grant().administer() ? ", may administer" : ""));
+                List.of("token create", token.name(), token.grant().describe());
+            case Amendment.Widen it ->
+                List.of("token widen", it.more().holder(), it.more().describe());
             case Amendment.Revoke(String name) -> List.of("token revoke", name, "");
         };
     }

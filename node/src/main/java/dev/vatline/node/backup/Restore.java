@@ -8,6 +8,7 @@ import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.node.migration.OldBackupKernel;
 import dev.vatline.node.peer.RestoreMarks;
@@ -97,6 +98,7 @@ public record Restore(Path folder, Manifest manifest) {
         if (keepers.stream()
                 .anyMatch(keeper -> founding.map().node(keeper).name().equals(node))) {
             try (Seed seed = new Seed(storage, Charter.KEEPERS)) {
+                seed.add(MapLeader.restoredRow(founding, manifest.charter()));
                 seed.finish(keepers, salt);
             }
         }

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.Address;
+import dev.vatline.runtime.Grant;
 import java.util.List;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
@@ -37,6 +38,9 @@ public sealed interface Amendment {
 
     record Issue(Token token) implements Amendment {}
 
+    /** Gives all of a holder's tokens these rights, and every other that it has had. */
+    record Widen(Grant more) implements Amendment {}
+
     record Revoke(String name) implements Amendment {}
 
     default void write(Encoder out) {
@@ -47,6 +51,7 @@ public sealed interface Amendment {
                 out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
             case Issue(Token token) -> token.write(out.tag(3));
             case Revoke(String name) -> out.tag(4).text(name);
+            case Widen(Grant more) -> out.tag(5).bytes(more.encode());
             case Abandon(List<Integer> kernels, String region) ->
                 out.tag(16).list(kernels, (kernel, to) -> to.number(kernel)).text(region);
             case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
@@ -66,6 +71,7 @@ public sealed interface Amendment {
             case 2 -> new Replace(in.text(), in.text(), address(in));
             case 3 -> new Issue(Token.read(in));
             case 4 -> new Revoke(in.text());
+            case 5 -> new Widen(Grant.decode(in.bytes()));
             case 16 -> new Abandon(in.list(Decoder::count), in.text());
             case 17 -> new Repaired(in.list(Decoder::count));
             case 18 -> new Place(in.choice(Placement.values()));

@@ -4,9 +4,11 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
+import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.Grant;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredKernels kernels below this number came from a backup, so they must never start empty
  * @param changes the audit log's entries for the latest amendments. A node's copy can outlive the keepers' log, and its changes
  *     must not outlive their entries.
+ * @param pastRights for each holder, those of its tokens that are gone
  */
 public record Charter(
         long fingerprint,
@@ -35,17 +38,19 @@ public record Charter(
         List<List<Integer>> firstMembers,
         List<Token> tokens,
         int restoredKernels,
-        List<AuditEntry> changes) {
+        List<AuditEntry> changes,
+        List<Grant> pastRights) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
     /** A stored charter may be in an earlier one, so it is read through its migrations. */
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
 
     public Charter {
         firstMembers = List.copyOf(firstMembers);
         tokens = List.copyOf(tokens);
         changes = List.copyOf(changes);
+        pastRights = List.copyOf(pastRights);
     }
 
     /** One that nobody has amended. */
@@ -57,7 +62,7 @@ public record Charter(
             List<List<Integer>> firstMembers,
             List<Token> tokens,
             int restoredKernels) {
-        this(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, List.of());
+        this(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, List.of(), List.of());
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -65,7 +70,12 @@ public record Charter(
         List<AuditEntry> latest =
                 new ArrayList<>(changes.subList(Math.max(0, changes.size() + 1 - most), changes.size()));
         latest.add(change);
-        return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, latest);
+        return new Charter(
+                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, latest, pastRights);
+    }
+
+    public Holders holders() {
+        return new Holders(tokens, pastRights);
     }
 
     public long version() {
@@ -158,7 +168,8 @@ public record Charter(
         keepers.write(out);
         out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
         out.list(tokens, Token::write).number(restoredKernels);
-        return out.list(changes, AuditEntries::write).finish();
+        out.list(changes, AuditEntries::write);
+        return out.list(pastRights, (rights, to) -> to.bytes(rights.encode())).finish();
     }
 
     public static Charter decode(byte[] bytes) {
@@ -175,7 +186,8 @@ public record Charter(
                     in.list(from -> List.copyOf(from.list(Decoder::count))),
                     in.list(Token::read),
                     in.count(),
-                    in.list(AuditEntries::read));
+                    in.list(AuditEntries::read),
+                    in.list(from -> Grant.decode(from.bytes())));
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

@@ -1,5 +1,6 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -151,12 +152,14 @@ public final class Self implements Topology {
 
     private static Known know(String name, Charter charter) {
         Member member = charter.map().named(name);
+        Holders holders = charter.holders();
         return new Known(
                 charter,
                 member == null ? ClusterMap.NOBODY : member.id(),
                 charter.map().kernels().stream().map(Seat::region).toList(),
                 charter.map().shardKernels(false),
                 charter.tokens().stream()
+                        .filter(token -> !holders.suspend(token))
                         .collect(Collectors.toMap(Token::digest, token -> token, (first, _) -> first)));
     }
 }

@@ -200,8 +200,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     /** An attached client needs a new map only to find its kernel's other replicas, and to keep its token from a removed node. */
     void charterChanged() {
-        if (!token.equals(self.token(token.digest()))) {
+        Token present = self.token(token.digest());
+        if (present == null) {
             refuse(Cause.TOKEN, "the token has been revoked");
+        } else if (!token.equals(present)) {
+            refuse(Cause.UNAVAILABLE, "the token's rights have changed: connect again");
         } else if (self.id() == ClusterMap.NOBODY) {
             redirect(ClusterMap.NOBODY);
         } else if (stage instanceof Attached(KernelDriver driver, long _)

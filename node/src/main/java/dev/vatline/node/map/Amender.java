@@ -1,7 +1,6 @@
 package dev.vatline.node.map;
 
 import dev.vatline.node.access.Token;
-import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -23,9 +22,7 @@ import java.util.stream.Collectors;
 
 /** Checks that an amendment is safe, and makes it. */
 final class Amender {
-    static final int MAX_TOKENS = 10_000;
     static final int MAX_NODES = 1 << 15;
-    static final int MAX_TOKEN_BYTES = 4096;
 
     /** Says why an amendment would be unsafe, or makes no sense. */
     static final class Objection extends Exception {
@@ -36,11 +33,13 @@ final class Amender {
 
     private final CharterDraft draft;
     private final CheckIns roll;
+    private final TokenChanges tokens;
     private final Retirements retirements;
 
     private Amender(CharterDraft draft, CheckIns roll) {
         this.draft = draft;
         this.roll = roll;
+        tokens = new TokenChanges(draft);
         retirements = new Retirements(draft, roll);
     }
 
@@ -51,8 +50,9 @@ final class Amender {
             case Amendment.Drain(String name) -> amender.drain(amender.existing(name));
             case Amendment.Replace replace ->
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
-            case Amendment.Issue(Token token) -> amender.issue(token);
-            case Amendment.Revoke(String name) -> amender.revoke(name);
+            case Amendment.Issue(Token token) -> amender.tokens.issue(token);
+            case Amendment.Widen widen -> amender.tokens.widen(widen.more());
+            case Amendment.Revoke(String name) -> amender.tokens.revoke(name);
             case Amendment.Abandon(List<Integer> kernels, String region) -> {
                 amender.abandon(kernels);
                 amender.abandonNodes(region);
@@ -261,36 +261,6 @@ final class Amender {
         draft.layout = old.with(spreads ? Placement.SPREADING : Placement.REGION);
     }
 
-    private void issue(Token token) throws Objection {
-        requireLabel("a token's name", token.name());
-        requireLabel("a token's holder", token.grant().holder());
-        if (draft.tokens.contains(token)) {
-            return;
-        }
-        if (!Tokens.isDigest(token.digest())) {
-            throw new Objection("a token's digest is 64 hexadecimal digits");
-        }
-        if (token.grant().encode().length > MAX_TOKEN_BYTES) {
-            throw new Objection("a token's names may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
-        }
-        for (Token other : draft.tokens) {
-            if (other.name().equals(token.name()) || other.digest().equals(token.digest())) {
-                throw new Objection("there is already a token named %s".formatted(other.name()));
-            }
-        }
-        if (draft.tokens.size() >= MAX_TOKENS) {
-            throw new Objection("a cluster can have at most %d tokens".formatted(MAX_TOKENS));
-        }
-        draft.tokens.add(token);
-    }
-
-    private void revoke(String name) throws Objection {
-        draft.tokens.removeIf(token -> token.name().equals(name));
-        if (draft.tokens.stream().noneMatch(token -> token.grant().administer())) {
-            throw new Objection("%s is the last token that can administer: create another first".formatted(name));
-        }
-    }
-
     private Member existing(String name) throws Objection {
         return find(name)
                 .orElseThrow(() -> new Objection("there is no node named %s".formatted(Labels.printable(name))));
@@ -300,7 +270,7 @@ final class Amender {
         return draft.nodes.stream().filter(node -> node.name().equals(name)).findFirst();
     }
 
-    private static void requireLabel(String what, String label) throws Objection {
+    static void requireLabel(String what, String label) throws Objection {
         if (!Labels.isValid(label)) {
             throw new Objection("%s must be %s".formatted(what, Labels.RULE));
         }

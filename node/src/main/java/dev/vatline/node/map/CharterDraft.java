@@ -8,6 +8,7 @@ import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.Replaced;
+import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -22,6 +23,7 @@ final class CharterDraft {
     final List<Seat> seats;
 
     final List<Token> tokens;
+    List<Grant> pastRights;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
 
@@ -34,6 +36,7 @@ final class CharterDraft {
         nodes = new ArrayList<>(base.map().nodes());
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
+        pastRights = base.pastRights();
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
@@ -70,6 +73,7 @@ final class CharterDraft {
         if (nodes.equals(base.map().nodes())
                 && seats.equals(base.seats())
                 && tokens.equals(base.tokens())
+                && pastRights.equals(base.pastRights())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
                 && layout.equals(base.layout())) {
@@ -86,6 +90,7 @@ final class CharterDraft {
                 firstMembers,
                 tokens,
                 base.restoredKernels(),
-                base.changes());
+                base.changes(),
+                pastRights);
     }
 }

@@ -110,6 +110,13 @@ public final class MapLeader {
         return rows.get(ROW);
     }
 
+    /** The first row of a restored cluster's keepers. The old holders' sessions and keys come back, so their rights must too. */
+    public static Rows.Row restoredRow(Charter founding, Charter old) {
+        CharterDraft draft = new CharterDraft(founding);
+        draft.pastRights = old.holders().rights();
+        return new Rows.Row(ROW, draft.finish().encode());
+    }
+
     public void checkedIn(int node) {
         roll.heard(node, loop.steadyMillis());
     }
@@ -185,6 +192,7 @@ public final class MapLeader {
                 roll.isComplete(latest.map());
             case Amendment.Add _,
                     Amendment.Issue _,
+                    Amendment.Widen _,
                     Amendment.Revoke _,
                     Amendment.Repaired _,
                     Amendment.Keep _,

@@ -90,6 +90,7 @@ final class SecondRegion {
                     Amendment.Retire _,
                     Amendment.Keep _,
                     Amendment.Issue _,
+                    Amendment.Widen _,
                     Amendment.Revoke _ -> false;
         };
     }

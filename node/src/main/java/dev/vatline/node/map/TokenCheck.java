@@ -56,7 +56,13 @@ public final class TokenCheck {
                     Cause.UNAVAILABLE,
                     "this node has no saved map, and takes no token until it reaches the map's leader or most of its replicas");
         } else if (map.isConfirmed()) {
-            asker.refused(Cause.TOKEN, "the token is not known, or has been revoked");
+            boolean isSuspended = self.charter().tokens().stream()
+                    .anyMatch(known -> known.digest().equals(digest));
+            asker.refused(
+                    Cause.TOKEN,
+                    isSuspended
+                            ? "the token is suspended, since its holder has more rights: see `vatline token widen --help`"
+                            : "the token is not known, or has been revoked");
         } else {
             asker.refused(
                     Cause.UNAVAILABLE,

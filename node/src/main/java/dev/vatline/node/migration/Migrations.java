@@ -30,6 +30,7 @@ public final class Migrations {
     static List<UnaryOperator<byte[]>> ofCharters() {
         List<UnaryOperator<byte[]>> all = new ArrayList<>();
         all.add(FirstCharterFormat::migrate);
+        all.add(PastRights::migrate);
         return all;
     }
 

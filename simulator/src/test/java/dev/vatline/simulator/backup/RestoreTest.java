@@ -102,6 +102,19 @@ class RestoreTest {
     }
 
     @Test
+    void aHoldersRightsOutlastARestore() {
+        amend(new Amendment.Issue(new Token("teller", Tokens.digest("secret"), Grant.everything("teller"))));
+        world.run(Duration.ofSeconds(5));
+        World restored = plan().restoring(Backups.take(world, folder)).start();
+        Token narrower = new Token("teller", Tokens.digest("other"), new Grant("teller", false, List.of("rates")));
+
+        var reply =
+                restored.await(restored.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(narrower))));
+
+        assertThat(reply.toString()).contains("Refused", "more rights");
+    }
+
+    @Test
     void aRestoredNodeThatLosesItsDiskRefillsAndTheClusterCanBeBackedUpAgain() {
         new Market(world);
         World restored =

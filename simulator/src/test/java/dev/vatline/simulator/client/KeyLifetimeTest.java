@@ -24,12 +24,10 @@ import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key lasts for as long as its call is unanswered, and then for its whole lifetime. */
 class KeyLifetimeTest {
@@ -65,7 +63,7 @@ class KeyLifetimeTest {
     @ParameterizedTest
     @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
     void aKeyOutlivesItsTokenThoughThatIsRevokedDuringAFault(int node, boolean isKilled) {
-        Grant grant = new Grant(Founding.ADMIN, false, List.of("desk"));
+        Grant grant = Grant.everything(Founding.ADMIN);
         Token old = new Token("old", Tokens.digest("secret"), grant);
         world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(old))));
         world.run(Duration.ofSeconds(1));
@@ -162,30 +160,13 @@ class KeyLifetimeTest {
     }
 
     @Test
-    void aNarrowerTokenIsNotToldThatItsHoldersEarlierAttemptDidNotRun() {
-        issueNarrowToken(Founding.ADMIN);
-        send(true);
-        Client later = world.clientProcess("later", "east", options -> options.withToken("secret"))
-                .client();
-        Scope scope = References.handleOf(later.frontDesk()).scope();
-        List<Packed> chain = List.of(Packed.of(Values.message("notes", List.of(), scope), scope));
-
-        Map.of("payment", "NoLongerAllowed", "new", "NotAllowed")
-                .forEach((key, type) -> ClientTestBase.assertFails(
-                        () -> later.await(later.frontDesk().callOnce(key, "same", "desk", chain)),
-                        Failure.Certainty.THREW,
-                        type));
-    }
-
-    @Test
     void aNarrowerTokenOfAnotherHolderGetsNoReferenceFromAKey() {
         assertThatThrownBy(repeatWithNarrowToken("other")).hasMessageContaining("NotAllowed");
     }
 
     @Test
-    @ExpectedToFail("a session's keys answer every token of its holder")
-    void norDoesOneOfTheSameHolder() {
-        assertThatThrownBy(repeatWithNarrowToken(Founding.ADMIN)).hasMessageContaining("Allowed");
+    void aNarrowerTokenOfTheSameHolderIsNeverIssued() {
+        assertThatThrownBy(repeatWithNarrowToken(Founding.ADMIN)).hasMessageContaining("the token is not known");
     }
 
     private ThrowingCallable repeatWithNarrowToken(String holder) {

@@ -20,6 +20,7 @@ class SavedFoldersTest {
         "format-1-replicated, a90204fe4b03249590742a9b153025199685304738f0396e43458498ef2dba03",
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",
+        "format-3-tokens, b8455ccb756299d934defc09af0f7a2cfb866b69b6686063cb760158da13cf81",
         "format-3-waiting-keys, 8e26a65f3065c90ce92229770289c86dbc5ff0a7dad5f7f9f8e350e8bd6130e2",
         "format-3-emptying, fb96f00f7d6ddf62808930d6db92ef4c845ce00de8c86b67822be189eaefe542",
         "format-3-merged, 552e88aaff1978fd2c94e1f3e1d914890ca72cf7fba78f7a81682751cfc42e80",
