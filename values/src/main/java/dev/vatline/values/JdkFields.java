@@ -17,21 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class JdkFields {
     private JdkFields() {}
 
-    /** Empty if this JDK does not allow it. A value is then saved without the check that needed the field. */
-    static Optional<MethodHandle> getter(Class<?> owner, String name) {
+    /** Throws if this JDK does not allow it, since a value that is saved unchecked could come back changed. */
+    static MethodHandle getter(Class<?> owner, String name) {
         try {
             Field field = owner.getDeclaredField(name);
             Lookup lookup = field.trySetAccessible() ? MethodHandles.lookup() : lookupIn(owner);
-            return Optional.of(lookup.unreflectGetter(field).asType(MethodType.genericMethodType(1)));
+            return lookup.unreflectGetter(field).asType(MethodType.genericMethodType(1));
         } catch (ReflectiveOperationException | RuntimeException error) {
-            System.getLogger(JdkFields.class.getName())
-                    .log(
-                            System.Logger.Level.WARNING,
-                            "{0} will be saved unchecked. Start Java with --add-opens java.base/{1}=ALL-UNNAMED ({2})",
-                            owner.getName(),
-                            owner.getPackageName(),
-                            error);
-            return Optional.empty();
+            throw new IllegalStateException(
+                    "cannot check a %s before it is saved: start Java with --add-opens java.base/%s=ALL-UNNAMED"
+                            .formatted(owner.getName(), owner.getPackageName()),
+                    error);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.vatline.values;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Hashtable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -54,6 +56,8 @@ public final class Repeats {
                 || value instanceof ConcurrentHashMap
                 || value instanceof ConcurrentSkipListMap
                 || value instanceof CopyOnWriteArrayList
+                || value instanceof ConcurrentLinkedDeque
+                || value.getClass() == Hashtable.class
                 || value instanceof Vector;
     }
 

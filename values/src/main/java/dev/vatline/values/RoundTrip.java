@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.util.regex.Pattern;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -63,6 +64,20 @@ public final class RoundTrip {
                     && (Arrays.stream(type.getDeclaredMethods())
                                     .anyMatch(method -> BEHAVIOUR.contains(method.getName()) && overrides(method))
                             || get(type.getSuperclass()));
+        }
+    };
+
+    /** The immutable collections that are saved. Nobody else can extend these classes. */
+    private static final Pattern FROZEN = Pattern.compile("""
+            java\\.util\\.(ImmutableCollections\\$\\w+ | Collections\\$(Empty|Singleton|Copies)(List|Set|Map))
+            | com\\.google\\.common\\.collect\\.Immutable(Collection|Map)
+            | kotlin\\.collections\\.(Empty(List|Set|Map) | builders\\.(List|Set|Map)Builder)
+            | kotlin\\.enums\\.EnumEntriesList""", Pattern.COMMENTS);
+
+    private static final ClassValue<Boolean> IS_PLAIN_AND_FROZEN = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type != Object.class && (FROZEN.matcher(type.getName()).matches() || get(type.getSuperclass()));
         }
     };
 
@@ -173,14 +188,19 @@ public final class RoundTrip {
     }
 
     private static void requireNoRulesOfItsOwn(Object collection) {
-        Object inside = Views.unwrapped(collection);
+        Object inside = Views.innermost(collection);
         Class<?> type = inside.getClass();
-        if (type.getClassLoader() != null && Repeats.isMutable(inside) && HAS_RULES.get(type)) {
+        boolean isMutable = Repeats.isMutable(inside);
+        if (inside instanceof IdentityHashMap || inside instanceof WeakHashMap) {
+            throw wouldChange(inside, "use a HashMap");
+        } else if (!isMutable && !IS_PLAIN_AND_FROZEN.get(type)) {
+            throw ValueException.unsupported("this " + type.getName()
+                    + " would come back as a plain collection, without any rules of its own: copy it to an ArrayList,"
+                    + " a LinkedHashSet or a LinkedHashMap");
+        } else if (isMutable && HAS_RULES.get(type)) {
             throw ValueException.unsupported("this " + type.getName()
                     + " would come back as a plain collection, without the methods that it overrides");
-        } else if (inside instanceof IdentityHashMap || inside instanceof WeakHashMap) {
-            throw wouldChange(inside, "use a HashMap");
-        } else if (inside instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
+        } else if (Views.unwrapped(collection) instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
             throw wouldChange(inside, "it would stop following the order of access, so remove and put a key instead");
         }
     }

@@ -20,11 +20,11 @@ final class Views {
         @Override
         protected Optional<MethodHandle> computeValue(Class<?> type) {
             if (type == TreeSet.class || type == ARRAY_AS_LIST) {
-                return JdkFields.getter(type, type == TreeSet.class ? "m" : "a");
+                return Optional.of(JdkFields.getter(type, type == TreeSet.class ? "m" : "a"));
             } else if (type.getClassLoader() == null && type.getName().startsWith("java.util.")) {
                 for (Field field : type.getDeclaredFields()) {
                     if (holdsWhatIsShown(field)) {
-                        return JdkFields.getter(type, field.getName());
+                        return Optional.of(JdkFields.getter(type, field.getName()));
                     }
                 }
             }
@@ -40,7 +40,7 @@ final class Views {
         }
     };
 
-    private static final Optional<MethodHandle> ACCESS_ORDER = JdkFields.getter(LinkedHashMap.class, "accessOrder");
+    private static final MethodHandle ACCESS_ORDER = JdkFields.getter(LinkedHashMap.class, "accessOrder");
 
     private Views() {}
 
@@ -48,6 +48,12 @@ final class Views {
     static @Nullable Object behind(Object collection) {
         Optional<MethodHandle> getter = BEHIND.get(collection.getClass());
         return getter.isEmpty() ? null : JdkFields.read(getter.get(), collection);
+    }
+
+    /** What holds the items that this one shows, behind all views and wrappers. */
+    static Object innermost(Object collection) {
+        Object inside = behind(collection);
+        return inside == null ? collection : innermost(inside);
     }
 
     /** What is inside wrappers that pass changes on, or the collection itself if it is not one. */
@@ -64,7 +70,7 @@ final class Views {
 
     @SuppressWarnings("NonApiType")
     static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
-        return ACCESS_ORDER.isPresent() && Boolean.TRUE.equals(JdkFields.read(ACCESS_ORDER.get(), map));
+        return Boolean.TRUE.equals(JdkFields.read(ACCESS_ORDER, map));
     }
 
     /** A collection's fields that are not final are caches of its own views. */

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import java.util.concurrent.LinkedBlockingDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,10 +162,9 @@ class JdkViewsTest {
                         }
                     };
                 case "lowerCase" -> entries = new LowerCaseMap();
-                case "put" -> {
-                    entries.put("A", "b");
-                    return Promise.of(entries.toString());
-                }
+                case "frozenLowerCase" -> entries = Collections.unmodifiableMap(new LowerCaseMap());
+                case "boundedJdkDeque" -> items = new LinkedBlockingDeque<>(1);
+                case "frozenIdentities" -> entries = Collections.unmodifiableMap(new IdentityHashMap<>());
                 default -> throw new IllegalArgumentException(name);
             }
             return Promise.of(String.valueOf(otherItems));
@@ -201,7 +201,7 @@ class JdkViewsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"wrappedRecent", "wrappedIdentities", "wrappedBound"})
+    @ValueSource(strings = {"wrappedRecent", "wrappedIdentities", "frozenIdentities", "wrappedBound"})
     void aWrapperDoesNotHideRulesThatWouldBeLost(String script) {
         assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageFindingMatch("would (not )?come back");
     }
@@ -218,15 +218,9 @@ class JdkViewsTest {
         assertThat(Shop.RECENT.keySet()).containsExactly("a", "b");
     }
 
-    @Test
-    @ExpectedToFail("nothing tells it from a library's map that has no rules, which must be saved")
-    void aLibrarysMapKeepsItsRulesOrIsRefused() {
-        try {
-            bench.ask(shop, "run", "lowerCase");
-        } catch (RuntimeException refusal) {
-            assertThat(refusal).hasMessageContaining("come back");
-            return;
-        }
-        assertThat(bench.ask(shop, "run", "put")).isEqualTo("{a=b}");
+    @ParameterizedTest
+    @ValueSource(strings = {"lowerCase", "frozenLowerCase", "boundedJdkDeque"})
+    void aCollectionOfAnUnlistedClassIsRefused(String script) {
+        assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageContaining("without any rules of its own: copy it");
     }
 }
