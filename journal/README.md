@@ -62,6 +62,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and eight ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
+| [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
@@ -76,6 +77,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Values](values.md) | Encoding messages and fields |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
+| [Saved collections](saved-collections.md) | A list of classes, and why views still need the JDK's private fields |
+| [Unreadable results](unreadable-results.md) | Parking a step alone, in place of guessing whose fault a value is |
 | [Parking](parking.md) | What waits behind a step with a bug, and the ways in which a failure went unseen |
 | [Ignored results](ignored-results.md) | How a failure reaches the operator when its caller never looks, and when it may be retried |
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |

@@ -4,7 +4,7 @@
 
 Found by: a model that read the code.
 
-**Not fixed, since the ids have too few bits.** `uniqueId()` is a `long`, of which a kernel's serial number takes 46 bits. A restore knows only the backup and the clock: the earlier cluster may be gone, and
+**A `long` has too few bits.** `uniqueId()` is a `long`, of which a kernel's serial number takes 46 bits. A restore knows only the backup and the clock: the earlier cluster may be gone, and
 the backup may be a read-only copy. So its first serial is a function of the time, and must grow faster than any kernel uses them. At a million a second, all 2⁴⁶ are gone in two years, and a backup must open after that.
 
 | Option | Why not |
@@ -14,4 +14,4 @@ the backup may be a read-only copy. So its first serial is a function of the tim
 | Counting restores in the backup's folder | Each machine has its own copy, and the count is missing from any copy that was made before. |
 | Wider ids | Programs and their databases hold them as `long`s. |
 
-**Test.** `StoreTest.itAlsoSkipsThoseOfABusyRestoreOfAnOldBackup` is expected to fail.
+**Fix.** [Ids that leave the cluster](ids-across-restores.md) were widened after all, and `uniqueId()` stays inside it.

@@ -234,7 +234,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Saved calls behind a repeat waited for the next process](bug-stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](bug-long-steps-of-moves-and-merges.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
-- [Some results of another version are still misjudged](bug-results-that-stay-misjudged.md)
+- [Some results of another version were still misjudged](bug-results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](bug-views-that-look-like-owners.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
 - [The check for views could empty a static collection, and still missed some](bug-check-for-views-emptied-a-constant.md)

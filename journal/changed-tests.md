@@ -21,6 +21,16 @@ it could be done, the old form was run again on the product as it is.
 | `UpgradeStormTest` replaces the one seed of an upgrade among faults | The same faults and calls, on six seeds. It adds a rollback, a new node and the order of the calls | Stricter |
 | `aLongLoopOfStepsAnswersItsCaller` failed, and then passed | The test and the simulator's guard are unchanged. It fails just before 5a84fde and passes there. The driver had been spinning while it waited to gather a batch that was full | The product was fixed |
 
+## Ids, unreadable values and old timers
+
+| Was | Is | Why |
+|---|---|---|
+| `StoreTest.itAlsoSkips*` demanded that two restores' counters never meet | `TwinRestoresTest` makes them meet, and demands that every id for the outside differs | [No counter can promise that](ids-across-restores.md) |
+| Six cases of `ResultsAcrossVersionsTest` and `WrongPromiseTest` demanded that a step fails, and the rest that it parks in certain versions | All demand that it is parked alone | [Steps no longer have versions](unreadable-results.md) |
+| The oracle demanded that a waiting step runs before calls through its promise | It excuses a step once that has been parked alone | That is the stated rule. It must still run exactly once |
+| `TimersTest` demanded that a client's unsealed timer works | It is refused, and works from fields, rows, keys and steps | It cannot be told from a guess |
+| `SharedAsWiderTypeTest` and `GatewayIT` each had a case that was expected to fail | The first, and `errors.test.js`, assert the refusal, its type or certainty, and its message | Both are stated behaviour |
+
 ## A promise that comes back unseen
 
 Seed 259060 failed the time check: a call came 80 ms late, in the right order. Its vat had called a promise `p` and put `p` in the

@@ -7,7 +7,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Upgrades | On the class path, a migration can leave a field zero that only the constructor sets. |
-| Null promises | A `Promise<Void>` that JavaScript gets as null and sends back reaches the vat as a null `Promise`. This was seen on real nodes. |
 | Moves | A move's frames may still be leaving the target's gate when their source is abandoned, and meet a half-dropped copy. |
 | Audit log | After `override map`, a change older than the last 32 entries can lack its own. |
 

@@ -62,11 +62,25 @@ test("details that a program makes up cannot name a reference, or end the sessio
 test("a call that a failed argument keeps from a JavaScript object says so", async (t) => {
   const vats = session(t);
   const play = vats.lookup("play-1").fresh();
+  const recorder = new Recorder();
 
-  const error = await failure(play.tell(new Recorder(), vats.promise(play.refuse("no funds"))));
+  const error = await failure(play.tell(recorder, vats.promise(play.refuse("no funds"))));
+  const certainty = await play.certaintyOfTelling(recorder, vats.promise(play.refuse("no funds")));
+  await play.tell(recorder, "later");
 
   assert.equal(error.message, "no funds");
   assert.match(error.origin, /a JavaScript object was not called/);
+  assert.equal(certainty, "NOT_RUN");
+  assert.deepEqual(recorder.seen, ["later"]);
+});
+
+test("a settled promise that arrives as null is a settled promise when it is sent back", async (t) => {
+  const play = session(t).lookup("play-1");
+
+  const gates = await play.gates();
+
+  assert.deepEqual(gates, [null]);
+  assert.equal(await play.areOpen(gates), true);
 });
 
 test("a failed promise fails the value that holds it, but each other part can be read", async (t) => {

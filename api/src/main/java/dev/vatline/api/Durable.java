@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,9 +109,17 @@ public abstract class Durable<S> {
         return CurrentTurn.get().now();
     }
 
-    /** A positive number that this cluster has never given out before. It is not secret. */
+    /**
+     * A positive number that this cluster has never given out before. It is not secret. Another cluster may give the same, even
+     * one restored from the same backup, so use {@link #globalId} for an id that leaves the cluster.
+     */
     protected static long uniqueId() {
         return CurrentTurn.get().uniqueId();
+    }
+
+    /** An id that no cluster gives out twice, whatever is restored or overridden. It is not secret. */
+    protected static UUID globalId() {
+        return CurrentTurn.get().globalId();
     }
 
     protected static String vatName() {

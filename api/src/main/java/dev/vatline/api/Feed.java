@@ -3,6 +3,7 @@ package dev.vatline.api;
 import dev.vatline.api.spi.CurrentTurn;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * An ordered queue for one consumer outside the cluster, kept in a table of its own: {@code private final Table<Long,
@@ -13,6 +14,7 @@ import java.util.Optional;
 public final class Feed {
     private static final int MOST_ENTRIES = 500;
     private static final long HEAD = 0;
+    private static final long ID_MASK = (1L << 53) - 1;
 
     /**
      * Where an entry is.
@@ -46,7 +48,7 @@ public final class Feed {
     public static <T> void append(Table<Long, Slot<T>> feed, T item) {
         Head<T> head = head(feed);
         long number = head.last + 1;
-        Entry<T> entry = new Entry<>(new Position(number, CurrentTurn.get().uniqueId()), item);
+        Entry<T> entry = new Entry<>(new Position(number, newId()), item);
         CurrentTurn.get().putToHandOut(feed, number, new Slot<>(Optional.empty(), Optional.of(entry)));
         save(feed, new Head<>(head.acknowledged, number, Optional.empty()));
         head.awaited.ifPresent(awaited -> awaited.resolver().resolve(List.of(entry)));
@@ -78,6 +80,12 @@ public final class Feed {
                 head.awaited.filter(earlier -> !earlier.promise().isSettled()).orElseGet(CurrentTurn.get()::newPromise);
         save(feed, new Head<>(after, head.last, Optional.of(awaited)));
         return awaited.promise();
+    }
+
+    /** An id is compared only with that of the entry with its number, so 53 bits are plenty, and JSON keeps them all. */
+    private static long newId() {
+        UUID id = CurrentTurn.get().globalId();
+        return (id.getMostSignificantBits() + id.getLeastSignificantBits()) & ID_MASK;
     }
 
     private static <T> boolean has(Table<Long, Slot<T>> feed, Position position) {

@@ -41,7 +41,8 @@ public interface Promise<T extends @Nullable Object> extends Remote {
     /**
      * The value.
      *
-     * @throws Failure if the promise failed
+     * @throws Failure if the promise failed, or its value does not have the declared type. The latter also parks a step,
+     *     even if it is caught.
      * @throws IllegalStateException if it has not settled
      */
     T get();

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,16 @@ public final class Decoder {
     }
 
     public long name() {
-        return numberBelow(1L << 15) << 48 | numberBelow(1L << 48);
+        return nameOf(numberBelow(1L << 15));
+    }
+
+    public UUID id() {
+        long start = numberBelow(Encoder.PREFIXED_ID + 1);
+        return start == Encoder.PREFIXED_ID ? new UUID(number(), name()) : new UUID(0, nameOf(start));
+    }
+
+    private long nameOf(long maker) {
+        return maker << 48 | numberBelow(1L << 48);
     }
 
     public long[] names() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +26,9 @@ public final class Encoder {
 
     /** The number of an array that is set aside in parts. No other array has it. */
     public static final long IN_PARTS = 0;
+
+    /** No name starts with this. */
+    static final long PREFIXED_ID = 1L << 15;
 
     /** An array that belongs before an offset of the buffer. */
     private record Borrowed(int offset, byte[] bytes) {}
@@ -101,6 +105,14 @@ public final class Encoder {
     /** A name or a position: its kernel in the top sixteen bits, and the rest, as two numbers. */
     public Encoder name(long name) {
         return number(name >>> 48).number(name & 0xFFFF_FFFF_FFFFL);
+    }
+
+    /** A name with random bits above it. With none, it is written as that name. */
+    public Encoder id(UUID id) {
+        if (id.getMostSignificantBits() != 0) {
+            number(PREFIXED_ID).number(id.getMostSignificantBits());
+        }
+        return name(id.getLeastSignificantBits());
     }
 
     public Encoder names(long[] names) {

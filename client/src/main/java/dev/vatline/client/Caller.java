@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What one thread of the program is in the middle of. */
@@ -20,7 +21,7 @@ final class Caller {
 
     /** The call that it is handling on an exported object. */
     @Nullable
-    Long call;
+    UUID call;
 
     /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
     Outcome.@Nullable Failure refusal;

@@ -15,6 +15,7 @@ import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Trace;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -221,9 +222,9 @@ public final class Client implements Directory, AutoCloseable {
         return offers.publish(label, type, object);
     }
 
-    /** In an exported method, the id of its call. It is unique in the cluster, and the same on every delivery. */
-    public long callId() {
-        Long call = session.scope.caller().call;
+    /** In an exported method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */
+    public UUID callId() {
+        UUID call = session.scope.caller().call;
         if (call == null) {
             throw new IllegalStateException("this thread is not running a method of one of this client's objects");
         }

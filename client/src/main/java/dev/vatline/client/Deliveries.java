@@ -4,6 +4,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class Deliveries {
             running = returned;
         }
         Caller caller = scope.caller();
-        Long outer = caller.call;
+        UUID outer = caller.call;
         caller.call = call.event.id();
         try {
             ExportedObject.Target target = call.export == null ? null : call.export.target;

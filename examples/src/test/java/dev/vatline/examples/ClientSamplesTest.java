@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The samples of the README and of docs/client.md, word for word. */
@@ -93,7 +94,7 @@ class ClientSamplesTest {
 
     @Test
     void exportsALambda() {
-        Map<Long, Long> database = new HashMap<>();
+        Map<UUID, Long> database = new HashMap<>();
         Archive archive = client.publish("archive", Archive.class, (payer, cents) -> {
             database.putIfAbsent(client.callId(), cents);
             return Promise.done();

@@ -39,6 +39,7 @@ import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -203,7 +204,7 @@ class FormatsTest {
                         new Event.Lease(3, 4),
                         new Event.Published("label", OBJECT),
                         new Event.Told(PROMISE, FAILURE, 5, true),
-                        new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6),
+                        new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6, new UUID(-2, TICKET)),
                         new Event.Collected(OBJECT),
                         new Event.Refused(7, FAILURE))
                 .forEach(event -> messages.add(new ToClient.Numbered(messages.size(), event)));
@@ -263,7 +264,7 @@ class FormatsTest {
         assertThat(Steps.of(List.of(large, large)).sizeBytes()).isBetween(2 * (1000 + copies), 2 * (1020 + copies));
         assertThat(new Answer(new Outcome.Data(large.value()), large.copies(), Via.NONE).sizeBytes())
                 .isEqualTo(1000 + copies);
-        assertThat(new Event.Deliver(TICKET, OBJECT, large.value(), 0).sizeBytes())
+        assertThat(new Event.Deliver(TICKET, OBJECT, large.value(), 0, new UUID(0, TICKET)).sizeBytes())
                 .isEqualTo(1000);
         assertThat(new Event.Told(PROMISE, new Outcome.Data(large.value()), 0, false).sizeBytes())
                 .isEqualTo(1000);

@@ -32,6 +32,7 @@ final class ParkedObjects {
             case Event.Cancelled(String id) -> parked.remove(waitingObjects.get(id), id);
             case Event.Delivered call -> begin(call.message(), call.object());
             case Event.Woken woken -> begin(woken.id(), waitingObjects.get(woken.id()));
+            case Event.ParkedAlone(String id) -> begin(id, waitingObjects.get(id));
             case Event.Parked(String id, Ref object) -> {
                 begin(id, object);
                 parked.put(object, id);

@@ -61,11 +61,7 @@ public final class VatRuntime {
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(Settings settings) {
         Programs programs = new KernelPrograms(
-                topology,
-                classPath,
-                cache,
-                Duration.ofMillis(settings.idempotencyMillis()),
-                () -> secrets.nextLong(1, Long.MAX_VALUE));
+                topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()), secrets::nextLong);
         Programs logged = crowd.around(TurnLog.around(runaways.around(programs), log));
         return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
     }

@@ -9,14 +9,17 @@ import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.runtime.vat.Code;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.network.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /** Puts the production node together from simulated parts. */
@@ -84,7 +87,7 @@ final class NodeStarter {
                 founding,
                 plan.tuning,
                 machine,
-                topology -> opener(host, topology, loops.getFirst()),
+                topology -> opener(host, topology, loops.getFirst(), machine.seed()),
                 bug -> {
                     if (!(bug instanceof InjectedError)) {
                         engine.abort("a kernel on " + host + " threw", bug);
@@ -95,9 +98,13 @@ final class NodeStarter {
         return node;
     }
 
-    private KernelOpener opener(Host host, Topology topology, Loop loop) {
-        VatRuntime runtime =
-                new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
+    private KernelOpener opener(Host host, Topology topology, Loop loop, long seed) {
+        VatRuntime runtime = new VatRuntime(
+                topology,
+                Code.of(plan.programs),
+                load -> loop.schedule(plan.loadTime.toNanos(), load),
+                new Culprits(),
+                new Random(seed));
         logs.add(runtime.log());
         return new KernelOpener(runtime.log(), runtime.culprits(), (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);

@@ -175,7 +175,6 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             return null;
         }
         throw handle.scope()
-                .unreadable(new ValueException(
-                        ValueException.Kind.MISMATCH, "expected " + shape.describe() + ", but got a reference"));
+                .unreadable(ValueException.wrongType("expected " + shape.describe() + ", but got a reference"));
     }
 }

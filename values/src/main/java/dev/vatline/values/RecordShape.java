@@ -158,13 +158,15 @@ public final class RecordShape implements Shape {
                 values[i] = in.absent(shapes.get(i));
             }
         }
-        Snapshot before = in.isSaved() ? Snapshot.of(values) : Snapshot.NOTHING;
+        // A class that wrote it has run its constructor, so only another class's or version's could change it.
+        boolean mustStay = in.isSaved() || !isSpeltOut;
+        Snapshot before = mustStay ? Snapshot.of(values) : Snapshot.NOTHING;
         Object made = record.make(values);
         if (before.isOutdated()) {
-            throw wouldChange("collections");
+            throw wouldChange("collections", in);
         }
-        if (in.isSaved()) {
-            requireUnchanged(made, values, present);
+        if (mustStay) {
+            requireUnchanged(made, values, present, in);
         }
         if (unknown != null) {
             in.foundUnknown(made, unknown);
@@ -172,23 +174,28 @@ public final class RecordShape implements Shape {
         return made;
     }
 
-    /** A later version's constructor may round or cut what an earlier one saved. It can still fill in what has no value. */
-    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present) {
+    /** A later version's constructor may round or cut what an earlier one wrote. It can still fill in what has no value. */
+    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present, ValueReader in) {
         for (int i = 0; i < values.length; i++) {
             if (present[i]
                     && values[i] != null
-                    && !RoundTrip.isSame(values[i], record.component(made, i))
+                    && differ(values[i], record.component(made, i), in)
                     && !Optional.empty().equals(values[i])) {
-                throw wouldChange(record.names().get(i));
+                throw wouldChange(record.names().get(i), in);
             }
         }
     }
 
-    private ValueException wouldChange(String what) {
+    /** By the test that its writer has passed. */
+    private static boolean differ(@Nullable Object written, @Nullable Object made, ValueReader in) {
+        return in.isSaved() ? !RoundTrip.isSame(written, made) : SentRecords.differ(written, made);
+    }
+
+    private ValueException wouldChange(String what, ValueReader in) {
+        String changed = in.isSaved() ? "the saved " + what : "the " + what + " that it was sent with";
         return new ValueException(
                 ValueException.Kind.WOULD_LOSE_DATA,
-                "the constructor of " + describe() + " would change the saved " + what
-                        + ". To convert it, add a @Migration");
+                "the constructor of " + describe() + " would change " + changed + ". To convert it, add a @Migration");
     }
 
     private @Nullable Object component(ValueReader in, Shape shape, String name) {

@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.util.regex.Pattern;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -28,6 +27,7 @@ import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

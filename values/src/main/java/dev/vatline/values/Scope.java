@@ -1,6 +1,7 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -63,6 +64,12 @@ public interface Scope {
     default boolean learnsTypes() {
         return false;
     }
+
+    /** Hears of each timer that is read from the holder's own saved data. */
+    default void foundSaved(Timer timer) {}
+
+    /** Comes before a timer is saved or sent, and throws to refuse it. */
+    default void writing(Timer timer) {}
 
     /** Comes before a result is written. */
     default void prepareResult(ValueWriter out) {}

@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses to send a record that its own constructor would change, since the reader runs that again. The sender must
- * check it: a reader cannot tell that from another class's record, which its constructor is free to normalize.
+ * Refuses to send a record that its own constructor would change, since the reader runs that again. The reader would
+ * refuse it too, but only the sender can still undo its turn.
  */
 final class SentRecords {
     private SentRecords() {}
@@ -38,7 +38,7 @@ final class SentRecords {
     }
 
     /** A deep copy is no change, though arrays and some libraries' classes are equal only to themselves. */
-    private static boolean differ(@Nullable Object one, @Nullable Object other) {
+    static boolean differ(@Nullable Object one, @Nullable Object other) {
         if (Objects.deepEquals(one, other)) {
             return false;
         }

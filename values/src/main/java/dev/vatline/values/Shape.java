@@ -137,6 +137,12 @@ public sealed interface Shape
             return new Ready.Fulfilled<>(in.content(value));
         }
 
+        /** JavaScript and JSON are given a settled promise as its value, and send that back. */
+        @Nullable
+        Object ofSentNull() {
+            return value == Scalar.VOID || value instanceof OptionalOf ? new Ready.Fulfilled<>(value.ofNull()) : null;
+        }
+
         @Override
         public String describe() {
             return "Promise<" + value.describe() + ">";

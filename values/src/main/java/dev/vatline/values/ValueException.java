@@ -6,8 +6,6 @@ public final class ValueException extends IllegalArgumentException {
     public enum Kind {
         UNKNOWN_METHOD("UnknownMethod"),
         WRONG_TYPE("WrongType"),
-        /** It is another kind of thing altogether, such as text for a number, and no version of its type is like that. */
-        MISMATCH("WrongType"),
         UNSUPPORTED_TYPE("UnsupportedType"),
         TOO_LARGE("ValueTooLarge"),
         TOO_DEEP("ValueTooDeep"),

@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import dev.vatline.api.Timer;
 import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Value;
 import java.util.HashMap;
@@ -90,7 +91,10 @@ public final class ValueReader {
     /** Reads the current item. */
     public @Nullable Object value(Shape shape) {
         count();
-        return token() == ItemKind.NULL ? shape.ofNull() : content(shape);
+        if (token() != ItemKind.NULL) {
+            return content(shape);
+        }
+        return !isSaved && shape instanceof Shape.PromiseOf promise ? promise.ofSentNull() : shape.ofNull();
     }
 
     /** Reads the current item, which has been counted and is not null. */
@@ -98,6 +102,9 @@ public final class ValueReader {
     Object content(Shape shape) {
         int offset = in.start();
         Object value = shape.read(this);
+        if (isSaved && value instanceof Timer timer && scope != null) {
+            scope.foundSaved(timer);
+        }
         return shared == null || value == null ? value : shared.share(offset, value, shape);
     }
 
@@ -223,7 +230,6 @@ public final class ValueReader {
     }
 
     ValueException mismatch(String expected) {
-        return new ValueException(
-                ValueException.Kind.MISMATCH, "expected " + expected + ", but got " + token().description);
+        return ValueException.wrongType("expected " + expected + ", but got " + token().description);
     }
 }

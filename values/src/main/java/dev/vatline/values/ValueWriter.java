@@ -2,6 +2,7 @@ package dev.vatline.values;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
 import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Limits;
 import dev.vatline.wire.NameIndex;
@@ -166,6 +167,9 @@ public final class ValueWriter {
 
     /** Writes a record, followed by components that its class does not declare. */
     public void record(Object record, List<Unknown> unknown) {
+        if (record instanceof Timer timer) {
+            scope.writing(timer);
+        }
         RecordType.of(record.getClass()).write(record, unknown, this);
     }
 

@@ -11,6 +11,7 @@ import dev.vatline.api.Timer;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,8 @@ public abstract class CurrentTurn {
     public abstract Instant now();
 
     public abstract long uniqueId();
+
+    public abstract UUID globalId();
 
     public abstract String vatName();
 

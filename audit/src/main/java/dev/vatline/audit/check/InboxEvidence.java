@@ -1,6 +1,7 @@
 package dev.vatline.audit.check;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 public record InboxEvidence(int answered, List<Call> first, List<Call> second, List<Integer> answers)
         implements Evidence {
     /** One delivery. */
-    public record Call(int number, long callId) {}
+    public record Call(int number, UUID callId) {}
 
     @Override
     public void judge(Verdict verdict) {
@@ -23,7 +24,7 @@ public record InboxEvidence(int answered, List<Call> first, List<Call> second, L
                         .equals(IntStream.range(resumed, answers.size()).boxed().toList());
         verdict.check(Claim.REDELIVERY, inOrder, this::toString);
         for (int number : Deliveries.upTo(answers.size())) {
-            List<Long> ids = Stream.concat(first.stream(), second.stream())
+            List<UUID> ids = Stream.concat(first.stream(), second.stream())
                     .filter(call -> call.number == number)
                     .map(Call::callId)
                     .distinct()

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 public final class Verdict {
     private final Map<Claim, Integer> cases = new EnumMap<>(Claim.class);
     private final Map<Claim, List<String>> violations = new EnumMap<>(Claim.class);
-    private final Map<Claim, Set<Long>> ids = new EnumMap<>(Claim.class);
+    private final Map<Claim, Set<Object>> ids = new EnumMap<>(Claim.class);
 
     public synchronized void check(Claim claim, boolean holds, Supplier<String> evidence) {
         saw(claim);
@@ -26,7 +26,7 @@ public final class Verdict {
     }
 
     /** Checks that no earlier case of the same source had this id. */
-    synchronized void checkUnique(Claim source, long id) {
+    synchronized void checkUnique(Claim source, Object id) {
         check(
                 Claim.UNIQUE_IDS,
                 ids.computeIfAbsent(source, _ -> new HashSet<>()).add(id),

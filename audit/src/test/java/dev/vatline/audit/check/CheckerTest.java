@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The checker accepts a true record, and rejects each small change to it. */
@@ -107,8 +108,8 @@ final class CheckerTest {
 
     @Test
     void rejectsARedeliveryUnderAnotherId() {
-        List<InboxEvidence.Call> first = List.of(new InboxEvidence.Call(0, 7));
-        List<InboxEvidence.Call> renamed = List.of(new InboxEvidence.Call(0, 8));
+        List<InboxEvidence.Call> first = List.of(new InboxEvidence.Call(0, new UUID(1, 7)));
+        List<InboxEvidence.Call> renamed = List.of(new InboxEvidence.Call(0, new UUID(1, 8)));
         assertThat(violated(new InboxEvidence(0, first, first, List.of(2)))).isEmpty();
         assertThat(violated(new InboxEvidence(0, first, renamed, List.of(2)))).containsExactly(Claim.REDELIVERY);
     }

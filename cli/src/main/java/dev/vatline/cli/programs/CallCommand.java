@@ -10,6 +10,7 @@ import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.values.References;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -72,14 +73,15 @@ public final class CallCommand extends Connected {
             }
         }
         Object result = chain.result();
-        System.out.println(Json.harmless(JsonValues.show(result)));
-        Promise<Void> kept = JsonValues.keepReferences(result, client.frontDesk());
+        Promise<Map<String, Long>> kept = JsonValues.keepReferences(result, client.frontDesk());
+        Map<String, Long> marks = Map.of();
         if (kept != null) {
             try {
-                await(client, kept);
+                marks = await(client, kept);
             } catch (Failure failure) {
-                System.err.println("The call returned, but its references may not work: " + failure.message());
+                System.err.println("The call returned, but its references will not work: " + failure.message());
             }
         }
+        System.out.println(Json.harmless(JsonValues.show(result, marks)));
     }
 }

@@ -10,6 +10,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.cli.web.Sample;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.values.References;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +79,7 @@ class JsonValuesTest {
         List<Object> arguments = JsonValues.parse(List.of("""
                 {"payee": "Zoë", "amount": 12345678901234567890.10, "due": "2030-01-02T03:04:05Z", "seal": "AQI=", "office": {"$vat": "office"}}
                 """), client.frontDesk());
-        assertThat(JsonValues.show(client.await(References.call(office, "echo", arguments))))
+        assertThat(JsonValues.show(client.await(References.call(office, "echo", arguments)), Map.of()))
                 .startsWith("""
                         {"payee":"Zoë","amount":12345678901234567890.10,"due":"2030-01-02T03:04:05Z","seal":"AQI=","order":null,"office":{"$reference":\"""");
     }
@@ -86,12 +88,22 @@ class JsonValuesTest {
     void aReferenceThatWasShownCanBeSentBackForAsLongAsAKeyLasts() {
         Remote office = client.await(client.create("office", Office.class, Blueprint.of(Clerk.class)));
         Object result = client.await(References.call(office, "colleague", List.of()));
-        List<String> shown = List.of(JsonValues.show(result));
+        Function<Map<?, ?>, Object> sendWith = marks -> client.await(References.call(
+                office, "ask", JsonValues.parse(List.of(JsonValues.show(result, marks)), client.frontDesk())));
+        assertThatThrownBy(() -> sendWith.apply(Map.of())).hasMessageContaining("no recent result");
+
+        Map<String, Long> marks = client.await(JsonValues.keepReferences(result, client.frontDesk()));
+        List<String> shown = List.of(JsonValues.show(result, marks));
         Supplier<Object> sendBack =
                 () -> client.await(References.call(office, "ask", JsonValues.parse(shown, client.frontDesk())));
-        assertThatThrownBy(sendBack::get).hasMessageContaining("no recent result");
-
-        client.await(JsonValues.keepReferences(result, client.frontDesk()));
+        // Another restore of a backup could have shown either for an object of its own.
+        assertThatThrownBy(() -> sendWith.apply(Map.of())).hasMessageContaining("no recent result");
+        assertThatThrownBy(
+                        () -> sendWith.apply(Map.of(References.handleOf(result).show(), 1L)))
+                .hasMessageContaining("no recent result");
+        world.nodes().forEach(SimulatedNode::restart);
+        assertThat(client.await(JsonValues.keepReferences(result, client.frontDesk())))
+                .isEqualTo(marks);
         client.release(result);
         world.skip(Duration.ofHours(23));
         assertThat(sendBack.get()).isEqualTo(true);
@@ -111,7 +123,7 @@ class JsonValuesTest {
     void whateverIsShownCanBeSentBackWithItsKeysInAnyOrder() {
         Remote office = client.create("office", Office.class, Blueprint.of(Clerk.class));
         for (long seed = 0; seed < 300; seed++) {
-            String shown = JsonValues.show(client.await(References.call(office, "sample", List.of(seed))));
+            String shown = JsonValues.show(client.await(References.call(office, "sample", List.of(seed))), Map.of());
             List<?> arguments = JsonValues.parse(List.of(String.valueOf(seed), shown), client.frontDesk());
             Object reordered = shuffled(arguments, new Random(seed));
             assertThat(client.await(References.call(office, "isSample", (List<?>) reordered)))

@@ -50,12 +50,6 @@ class GatewayIT {
     }
 
     @Test
-    @ExpectedToFail("Cap'n Web cannot give a method a promise that has failed")
-    void aCallWithAFailedArgumentReachesJavaScript() throws Exception {
-        Scripts.run(cluster, "gateway/failed-argument.test.js");
-    }
-
-    @Test
     void fromTypeScript() throws Exception {
         Scripts.run(
                 cluster,

@@ -172,6 +172,27 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Failure.Certainty> certaintyOfTelling(Playground other, Object item) {
+        Promise<Integer> result = other.add(item);
+        return after(result).certaintyOf(result);
+    }
+
+    @Override
+    public Promise<Failure.Certainty> certaintyOf(Promise<Integer> result) {
+        return Promise.of(result.failure().orElseThrow().certainty());
+    }
+
+    @Override
+    public Promise<List<Promise<Void>>> gates() {
+        return Promise.of(List.of(Promise.done()));
+    }
+
+    @Override
+    public Promise<Boolean> areOpen(List<Promise<Void>> gates) {
+        return Promise.of(gates.stream().allMatch(Promise::succeeded));
+    }
+
+    @Override
     public Promise<Integer> tellFirst(Promise<List<Playground>> others, Object item) {
         return after(others).tellKnownFirst(others, item);
     }

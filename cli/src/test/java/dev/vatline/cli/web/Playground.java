@@ -1,5 +1,6 @@
 package dev.vatline.cli.web;
 
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -60,6 +61,12 @@ interface Playground extends Remote {
     Playground count(Object load);
 
     Promise<List<Object>> items();
+
+    Promise<Failure.Certainty> certaintyOfTelling(Playground other, Object item);
+
+    Promise<List<Promise<Void>>> gates();
+
+    Promise<Boolean> areOpen(List<Promise<Void>> gates);
 
     Promise<Integer> tell(Playground other, Object item);
 

@@ -5,6 +5,7 @@ import dev.vatline.client.Client;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -16,7 +17,7 @@ import java.util.concurrent.Executor;
  */
 public final class SqlArchive implements Archive {
     private static final String CREATE =
-            "CREATE TABLE IF NOT EXISTS payments (call_id BIGINT PRIMARY KEY, payer TEXT, cents BIGINT)";
+            "CREATE TABLE IF NOT EXISTS payments (call_id TEXT PRIMARY KEY, payer TEXT, cents BIGINT)";
     private static final String INSERT = "INSERT INTO payments VALUES (?, ?, ?) ON CONFLICT (call_id) DO NOTHING";
 
     private final Client client;
@@ -44,13 +45,13 @@ public final class SqlArchive implements Archive {
 
     @Override
     public Promise<Void> write(String payer, long cents) {
-        long callId = client.callId();
+        UUID callId = client.callId();
         return client.promise(CompletableFuture.runAsync(() -> insert(callId, payer, cents), writer));
     }
 
-    private void insert(long callId, String payer, long cents) {
+    private void insert(UUID callId, String payer, long cents) {
         try (PreparedStatement insert = database.prepareStatement(INSERT)) {
-            insert.setLong(1, callId);
+            insert.setString(1, callId.toString());
             insert.setString(2, payer);
             insert.setLong(3, cents);
             insert.executeUpdate();

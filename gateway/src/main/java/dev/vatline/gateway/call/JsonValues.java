@@ -10,6 +10,7 @@ import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.ShownNames;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -89,14 +90,18 @@ public final class JsonValues {
         return eachItem(arguments, argument -> linked(argument, desk));
     }
 
-    /** A result, in the form that means the same as an argument. */
-    public static String show(@Nullable Object result) {
-        return write(shown(result, new HashMap<>()));
+    /**
+     * A result, in the form that means the same as an argument.
+     *
+     * @param marks what {@link #keepReferences} gave
+     */
+    public static String show(@Nullable Object result, Map<?, ?> marks) {
+        return write(shown(result, marks, new HashMap<>()));
     }
 
     /** As {@link #show}, as a line of UTF-8. It is null, and takes no memory, unless there is room for so many bytes. */
-    static byte @Nullable [] showLine(@Nullable Object result, IntPredicate hasRoom) {
-        Object data = shown(result, new HashMap<>());
+    static byte @Nullable [] showLine(@Nullable Object result, Map<?, ?> marks, IntPredicate hasRoom) {
+        Object data = shown(result, marks, new HashMap<>());
         long size = writeTo(null, data) + 1;
         if (size > MOST_BYTES || !hasRoom.test((int) size)) {
             return null;
@@ -129,9 +134,9 @@ public final class JsonValues {
     }
 
     /** Lets the references that a result is shown with be sent back, once the promise has settled. Null if it has none. */
-    public static @Nullable Promise<Void> keepReferences(@Nullable Object result, FrontDesk desk) {
+    public static @Nullable Promise<Map<String, Long>> keepReferences(@Nullable Object result, FrontDesk desk) {
         Map<String, Remote> references = new LinkedHashMap<>();
-        var _ = shown(result, references);
+        var _ = shown(result, Map.of(), references);
         return references.isEmpty() ? null : desk.keepShown(references);
     }
 
@@ -228,15 +233,16 @@ public final class JsonValues {
         throw ValueException.wrongType("$vat and $reference take a name, and $data takes an object");
     }
 
-    private static @Nullable Object shown(@Nullable Object value, Map<String, Remote> references) {
+    private static @Nullable Object shown(@Nullable Object value, Map<?, ?> marks, Map<String, Remote> references) {
         NameHandle handle = References.handleOf(value);
         if (handle != null) {
             if (value instanceof Remote reference && Names.kind(handle.name()) != Names.Kind.RESOLVER) {
                 references.put(handle.show(), reference);
             }
-            return Map.of(REFERENCE_KEY, handle.show());
+            long mark = marks.get(handle.show()) instanceof Long kept ? kept : 0;
+            return Map.of(REFERENCE_KEY, ShownNames.withMark(handle.show(), mark));
         }
-        UnaryOperator<@Nullable Object> show = part -> shown(part, references);
+        UnaryOperator<@Nullable Object> show = part -> shown(part, marks, references);
         return switch (value) {
             case Promise<?> settled -> show.apply(settled.get());
             case List<?> items -> eachItem(items, show);

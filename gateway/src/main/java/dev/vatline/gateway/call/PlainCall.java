@@ -140,7 +140,10 @@ public final class PlainCall {
             FrontDesk.Keyed results = keyed.get();
             results.unheld()
                     .ifPresentOrElse(
-                            unheld -> whenKept(results.last(), () -> Unfolding.run(() -> answer(unheld))),
+                            unheld -> whenKept(
+                                    results.last(),
+                                    () -> Unfolding.run(() -> answer(
+                                            unheld, (Map<?, ?>) results.last().get()))),
                             () -> answer(new Chain(results.first().orElse(null), results.last())));
         } else if (key != null && failure.type().equals("TooLarge")) {
             Promise<Boolean> isUsed = call.hold(relay.frontDesk().mayHaveUsed(key));
@@ -176,42 +179,33 @@ public final class PlainCall {
             call.whenSettled(awaited, () -> answer(chain));
             return;
         }
-        Unfolding.run(() -> answerSettled(chain));
+        Unfolding.run(() -> answerSettled(chain, null));
     }
 
-    private void answer(FrontDesk.Unheld result) {
+    private void answer(FrontDesk.Unheld result, Map<?, ?> marks) {
         Unfolding.makeRoomFor(result.bytes().length);
-        HttpReply.Content reply = showResult(NamesOnly.read(result));
-        if (reply == null) {
-            call.reply().complete(noRoom());
-        } else {
-            give(reply);
-        }
+        giveResult(NamesOnly.read(result), marks);
     }
 
-    /** Null if there is no room for it. */
-    private HttpReply.@Nullable Content showResult(@Nullable Object result) {
-        byte[] line = JsonValues.showLine(Collections.singletonMap("result", result), call::hasRoomFor);
-        return line == null ? null : HttpReply.of(200, HttpReply.JSON, line);
+    private void giveResult(@Nullable Object result, Map<?, ?> marks) {
+        byte[] line = JsonValues.showLine(Collections.singletonMap("result", result), marks, call::hasRoomFor);
+        call.reply().complete(line == null ? noRoom() : HttpReply.of(200, HttpReply.JSON, line));
     }
 
-    private void answerSettled(Chain chain) {
+    /** @param marks null until the result's references have been kept. It is then read again, since it is large once read. */
+    private void answerSettled(Chain chain, @Nullable Map<?, ?> marks) {
         NameHandle last = References.handleOf(chain.last());
         if (last != null) {
             Unfolding.makeRoomFor(relay, last);
         }
         try {
             Object result = chain.result();
-            HttpReply.Content reply = showResult(result);
-            if (reply == null) {
-                call.reply().complete(noRoom());
-                return;
-            }
-            Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
+            Promise<Map<String, Long>> kept =
+                    marks == null ? JsonValues.keepReferences(result, relay.frontDesk()) : null;
             if (kept == null) {
-                give(reply);
+                giveResult(result, marks == null ? Map.of() : marks);
             } else {
-                whenKept(call.hold(kept), () -> give(reply));
+                whenKept(call.hold(kept), () -> Unfolding.run(() -> answerSettled(chain, kept.get())));
             }
         } catch (Failure failure) {
             answerFailed(failure);
@@ -268,10 +262,6 @@ public final class PlainCall {
         }
     }
 
-    private void give(HttpReply.Content result) {
-        call.reply().complete(call.hasRoomFor(result.body().length) ? result : noRoom());
-    }
-
     private static HttpReply noRoom() {
         String why = "the call has run, but this node has no memory for its result until earlier ones have been read";
         return show(new Failure(Certainty.UNKNOWN, "Overloaded", why, ORIGIN));
@@ -304,7 +294,7 @@ public final class PlainCall {
     }
 
     private static HttpReply.Content json(int status, Map<String, ?> content) {
-        return HttpReply.of(status, HttpReply.JSON, (JsonValues.show(content) + "\n").getBytes(UTF_8));
+        return HttpReply.of(status, HttpReply.JSON, (JsonValues.show(content, Map.of()) + "\n").getBytes(UTF_8));
     }
 
     private static Map<?, ?> read(byte[] body) {

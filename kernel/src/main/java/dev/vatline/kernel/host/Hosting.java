@@ -97,7 +97,7 @@ public final class Hosting {
                 meters);
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists, protocol.unseen);
-        OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol);
+        OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
         SessionRows rows = new SessionRows(heap);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions =

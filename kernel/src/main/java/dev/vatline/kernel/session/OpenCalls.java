@@ -17,7 +17,9 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Calls to a client's objects, from when they leave its inbox until it answers. Each new incarnation gets them again,
  * those on a published object once it has published that too. Between incarnations, calls on any other object fail. */
@@ -26,21 +28,15 @@ public final class OpenCalls {
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int STEP_CALLS = 16;
 
-    /** @param firstId the id of a retried call's first attempt, or {@link Names#NONE} */
-    private record Row(Call call, long firstId) {
-        long callId(long id) {
-            return firstId == Names.NONE ? id : firstId;
-        }
-
+    /** @param callId what the client knows it by, also when it is retried */
+    private record Row(Call call, UUID callId) {
         void write(Encoder out) {
             call.writeFields(out);
-            if (firstId != Names.NONE) {
-                out.name(firstId);
-            }
+            out.id(callId);
         }
 
         static Row read(Decoder in) {
-            return new Row(Call.readFields(in), in.remaining() > 0 ? in.name() : Names.NONE);
+            return new Row(Call.readFields(in), in.id());
         }
     }
 
@@ -50,24 +46,28 @@ public final class OpenCalls {
     private final Claims claims;
     private final Failures failures;
     private final Protocol protocol;
+    private final long idPrefix;
 
     /** The first message's copies have been adopted, and its references are mentioned. */
     private final Table<Row> calls;
 
-    public OpenCalls(Store store, Vats vats, Events events, Claims claims, Failures failures, Protocol protocol) {
+    public OpenCalls(
+            Store store, Vats vats, Events events, Claims claims, Failures failures, Protocol protocol, long idPrefix) {
         this.store = store;
         this.vats = vats;
         this.events = events;
         this.claims = claims;
         this.failures = failures;
         this.protocol = protocol;
+        this.idPrefix = idPrefix;
         calls = store.table(Space.OPEN_CALLS, Row::write, Row::read);
     }
 
-    void add(Session session, Call call, long firstId) {
+    /** @param firstId the id of a retried call's first attempt */
+    void add(Session session, Call call, @Nullable UUID firstId) {
         // Ids must rise, so they keep the session's own number, which may be an alias.
         long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
-        calls.add(session.id, id, new Row(call, firstId));
+        calls.add(session.id, id, new Row(call, firstId == null ? new UUID(idPrefix, id) : firstId));
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
         if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls
@@ -145,7 +145,7 @@ public final class OpenCalls {
         }
         Trace trace = call.context().trace();
         if (!(outcome instanceof Outcome.Failure failure
-                && failures.failAndKeep(vats.edit(session.id), call, row.callId(id), failure, trace))) {
+                && failures.failAndKeep(vats.edit(session.id), call, row.callId, failure, trace))) {
             protocol.sending.answer(session.id, call, outcome, trace);
         }
         protocol.clists.unmention(session.id, message(call).references());
@@ -153,7 +153,7 @@ public final class OpenCalls {
     }
 
     public void replace(long session, long id, UnaryOperator<Call> change) {
-        calls.replace(session, id, row -> new Row(change.apply(row.call), row.firstId));
+        calls.replace(session, id, row -> new Row(change.apply(row.call), row.callId));
     }
 
     /** Fails some of the calls of a session that has ended. Any of them may have run. */
@@ -214,7 +214,7 @@ public final class OpenCalls {
         events.give(
                 session,
                 message.references(),
-                following -> new Event.Deliver(id, row.call.target(), message, following, row.callId(id)));
+                following -> new Event.Deliver(id, row.call.target(), message, following, row.callId));
     }
 
     private static Value message(Call call) {

@@ -219,7 +219,7 @@ public final class Sessions {
     }
 
     public void deliver(long id, Call call) {
-        openCalls.add(edit(id), call, Names.NONE);
+        openCalls.add(edit(id), call, null);
     }
 
     /** Gives the client a call that failed again, under the same id, since its first attempt may have had an effect. */

@@ -95,8 +95,21 @@ public interface Delivery {
         return timer;
     }
 
+    /** Whether this is the plain id of a step that still waits, and was saved before its vat sealed its timers. */
+    default boolean isUnsealedTimer(long timer) {
+        return false;
+    }
+
     /** A name that nothing has had before. */
     long fresh(Names.Kind kind);
+
+    /**
+     * Random bits, drawn whenever the kernel is opened. Rows that were restored or went back count through the same names
+     * again, so an id that leaves the cluster starts with these.
+     */
+    default long idPrefix() {
+        return 0;
+    }
 
     /**
      * Runs an action in the batch in which this turn takes effect, fails or is parked. A turn with large values takes effect in

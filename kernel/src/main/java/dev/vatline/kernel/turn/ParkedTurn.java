@@ -3,7 +3,8 @@ package dev.vatline.kernel.turn;
 import dev.vatline.wire.Outcome;
 
 /**
- * A turn that a fault in its program has stopped. An object has at most one, and takes no other turn meanwhile.
+ * A turn that a fault in its program has stopped. Its object takes no other turn meanwhile, unless it is a step that is
+ * {@linkplain Turn.Parked#ALONE parked alone}.
  *
  * @param id that of its continuation, unless it is a call
  * @param timeMillis when it was first parked

@@ -48,7 +48,7 @@ public interface Programs {
         return null;
     }
 
-    /** A number that no caller can guess, to seal a vat's timers. With zero they are not sealed. */
+    /** 64 bits that no caller can guess, to start ids and to seal a vat's timers. With zero those are not sealed. */
     default long newSecret() {
         return 0;
     }

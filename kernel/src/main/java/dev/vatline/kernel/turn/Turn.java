@@ -9,12 +9,19 @@ import java.util.List;
  * What one turn did.
  *
  * @param outcome a turn that failed or is parked has no acts
- * @param isParked whether its failure is a fault of the program, and no answer to its message
  * @param resolver that of a step's result, which the kernel uses if the step fails, or {@link Names#NONE}
  */
-public record Turn(List<Act> acts, Outcome outcome, boolean isParked, long resolver) {
+public record Turn(List<Act> acts, Outcome outcome, Parked parked, long resolver) {
+    /** Whether its failure is no answer to its message, and if so, what waits for it. */
+    public enum Parked {
+        NO,
+        WITH_ITS_OBJECT,
+        /** Only for a step. Its object goes on, as if the step were still waiting for a promise. */
+        ALONE
+    }
+
     public Turn(List<Act> acts, Outcome outcome) {
-        this(acts, outcome, false, Names.NONE);
+        this(acts, outcome, Parked.NO, Names.NONE);
     }
 
     public static Turn failed(Outcome.Failure failure) {
@@ -26,11 +33,20 @@ public record Turn(List<Act> acts, Outcome outcome, boolean isParked, long resol
      * since the upgrade that would mend it needs the host.
      */
     public static Turn parked(Outcome.Failure why) {
-        return new Turn(List.of(), why, true, Names.NONE);
+        return new Turn(List.of(), why, Parked.WITH_ITS_OBJECT, Names.NONE);
+    }
+
+    /** A step that is parked by something that a stranger can cause, and so must hold up nothing else. */
+    public static Turn parkedAlone(Outcome.Failure why) {
+        return new Turn(List.of(), why, Parked.ALONE, Names.NONE);
+    }
+
+    public boolean isParked() {
+        return parked != Parked.NO;
     }
 
     /** This as the turn of a step whose result has this resolver. */
     public Turn deciding(long stepResolver) {
-        return stepResolver == resolver ? this : new Turn(acts, outcome, isParked, stepResolver);
+        return stepResolver == resolver ? this : new Turn(acts, outcome, parked, stepResolver);
     }
 }

@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Lineage;
@@ -14,6 +13,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */
@@ -47,8 +47,8 @@ public final class Continuation {
     @Nullable
     Steps chain;
 
-    /** The id under which a client was given this kept call, or {@link Names#NONE}. */
-    public long callId = Names.NONE;
+    /** The id under which a client was given this kept call. */
+    public @Nullable UUID callId;
 
     public Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
@@ -93,8 +93,8 @@ public final class Continuation {
         if (chain != null) {
             chain.write(out);
         }
-        if (callId != Names.NONE) {
-            out.name(callId);
+        if (callId != null) {
+            out.id(callId);
         }
     }
 
@@ -107,7 +107,7 @@ public final class Continuation {
         if (in.remaining() > 0) {
             continuation.chain = Steps.read(in);
             continuation.message = continuation.chain.first().value();
-            continuation.callId = in.remaining() > 0 ? in.name() : Names.NONE;
+            continuation.callId = in.remaining() > 0 ? in.id() : null;
         }
         return continuation;
     }

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,9 +151,10 @@ public final class Failures {
      * result, and otherwise if the holder lets go without a look. Returns false, having done nothing, if it cannot be kept.
      * A call to a host cannot: by the time of a retry, its token may be revoked, and its name may be another vat's.
      *
-     * @param callId what a client knows the call by, or {@link Names#NONE} in a vat
+     * @param callId what a client knows the call by, or null in a vat
      */
-    public boolean failAndKeep(Vat vat, Call call, long callId, Outcome.Failure failure, @Nullable Trace trace) {
+    public boolean failAndKeep(
+            Vat vat, Call call, @Nullable UUID callId, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = !reply.equals(Reply.NONE);
         if (vat.isEnding

@@ -78,7 +78,7 @@ public record HandOuts(Store store, Caps caps, Continuations continuations, Prot
                             : act);
             Outcome outcome = lighten(turn.outcome());
             endSerial = store.nextSerial();
-            return new Turn(acts, outcome, turn.isParked(), turn.resolver());
+            return new Turn(acts, outcome, turn.parked(), turn.resolver());
         }
 
         /** Why this node cannot send the result, or null. */

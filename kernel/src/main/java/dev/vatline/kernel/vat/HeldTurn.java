@@ -39,7 +39,11 @@ final class HeldTurn {
         this.actor = actor;
         this.isContinuation = isContinuation;
         this.approval = approval;
-        turn = new Turn(ran.acts().stream().map(this::drafted).toList(), drafted(ran.outcome()), false, ran.resolver());
+        turn = new Turn(
+                ran.acts().stream().map(this::drafted).toList(),
+                drafted(ran.outcome()),
+                Turn.Parked.NO,
+                ran.resolver());
         firstDueMillis = ran.acts().stream()
                 .mapToLong(act -> act instanceof Act.Await await ? await.deadlineMillis() : Act.Await.NEVER)
                 .map(deadlineMillis -> Math.max(deadlineMillis, store.timeMillis()))

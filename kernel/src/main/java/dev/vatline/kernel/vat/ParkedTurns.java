@@ -29,7 +29,10 @@ public final class ParkedTurns {
     /** One parked turn. */
     public static final class Row {
         public final long vat;
-        final long object;
+
+        /** What its stall is kept under: its object, or its own id if it is parked alone. */
+        long object;
+
         final boolean isCall;
 
         /** When it was first parked, or last for stopping a node. */
@@ -127,6 +130,7 @@ public final class ParkedTurns {
         if (Errors.isStoppedNode(why)) {
             row.timeMillis = store.timeMillis();
         }
+        row.object = object;
         row.failure = why;
         row.resolver = attempt.resolver();
         row.decision = Decision.WAIT;
@@ -138,7 +142,7 @@ public final class ParkedTurns {
         if (row == null || row.decision == Decision.FAIL || !vats.isOpen(row.vat)) {
             return null;
         }
-        if (row.decision == Decision.WAIT) {
+        if (row.decision == Decision.WAIT || row.object == id) {
             vats.post(row.vat, new Mail.Resume(row.object));
         }
         row.decision = decision;

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * {@code p} and is stalled, and {@code p} resolves to Bob in the same vat. A call that comes to Bob through {@code p} must
  * follow her step, so it stalls him, and his later calls wait behind it. His steps go on. A step only ever waits for a
  * turn of its own object, so stalls cannot wait for each other in a ring.
+ *
+ * <p>A step that is {@linkplain Turn.Parked#ALONE parked alone} is in no queue, and holds up nothing. It has an empty stall under
+ * its own id, by which a move or the end of its vat finds it. A retry makes it ready again, as a promise that settles would.
  */
 public final class Parking {
     /** What waits for one object. It keeps the object alive. */
@@ -119,8 +122,10 @@ public final class Parking {
     public ParkedTurn describe(long id, ParkedTurns.Row row) {
         Stall stall = stalls.peek(row.vat, row.object);
         long waiting = stall == null ? 0 : Math.max(0, stall.calls.length() + stall.steps.length() - 1);
+        Continuation alone = row.object == id ? continuations.peek(row.vat, id) : null;
+        long object = alone == null ? row.object : alone.object;
         return new ParkedTurn(
-                id, row.timeMillis, vats.nameOf(row.vat), row.object, row.isCall, row.failure, row.attempts, waiting);
+                id, row.timeMillis, vats.nameOf(row.vat), object, row.isCall, row.failure, row.attempts, waiting);
     }
 
     public Stall stallOf(long vat, long object) {
@@ -159,7 +164,7 @@ public final class Parking {
             }
             return;
         }
-        Turn attempt = turns.resume(vat, id, step, 0);
+        Turn attempt = tryStep(vat, id, step, 0);
         if (attempt != null) {
             stall = stall(vat, step.object);
             pushStep(vat, stall, id, step);
@@ -172,6 +177,10 @@ public final class Parking {
      * until then, since what it lets out is older than all the rest.
      */
     public boolean drain(Vat vat, long object) {
+        if (isOfOneStep(object)) {
+            decideAlone(vat, object);
+            return false;
+        }
         return !pacing.isPaced(vat.id, object) && letOneOut(vat, object);
     }
 
@@ -284,13 +293,69 @@ public final class Parking {
     private void runStep(Vat vat, long object, Stall stall) {
         long id = steps.get(object, stall.steps.head()).id;
         Continuation step = continuations.peek(vat.id, id);
-        Turn attempt = step == null ? null : turns.resume(vat, id, step, parkedTurns.pardonedMillis(id));
+        Turn attempt = step == null ? null : tryStep(vat, id, step, parkedTurns.pardonedMillis(id));
         if (attempt != null) {
             park(vat, stall, id, object, false, attempt);
+            return;
+        }
+        if (isAlone(vat, id)) {
+            stall.parked = Names.NONE;
         } else {
             unpark(stall);
-            popStep(vat, object, stall);
         }
+        popStep(vat, object, stall);
+    }
+
+    /** Runs a step, and returns its turn if its object must wait for that. */
+    private @Nullable Turn tryStep(Vat vat, long id, Continuation step, long pardonedMillis) {
+        boolean wasAlone = isAlone(vat, id);
+        if (wasAlone && failAloneIfDecided(vat, id, step)) {
+            return null;
+        }
+        Turn attempt = turns.resume(vat, id, step, pardonedMillis);
+        if (attempt != null && attempt.parked() == Turn.Parked.ALONE) {
+            park(vat, stalls.editOrAdd(vat.id, id, Stall::new), id, id, false, attempt);
+            return null;
+        }
+        if (wasAlone) {
+            unparkAlone(vat, id);
+        }
+        return attempt;
+    }
+
+    /** Whether what a stall is kept under is a step that is parked alone, and not an object. */
+    static boolean isOfOneStep(long stall) {
+        return Names.kind(stall) == Names.Kind.RECORD;
+    }
+
+    private boolean isAlone(Vat vat, long id) {
+        return stalls.size() > 0 && stalls.peek(vat.id, id) != null;
+    }
+
+    private void decideAlone(Vat vat, long id) {
+        if (!isAlone(vat, id)) {
+            return;
+        }
+        Continuation step = continuations.peek(vat.id, id);
+        if (step == null) {
+            unparkAlone(vat, id);
+        } else if (!failAloneIfDecided(vat, id, step)) {
+            vats.notice(vat.id, id);
+        }
+    }
+
+    private boolean failAloneIfDecided(Vat vat, long id, Continuation step) {
+        ParkedTurns.Row parked = Objects.requireNonNull(parkedTurns.rows.peek(0, id));
+        if (parked.decision != ParkedTurns.Decision.FAIL) {
+            return false;
+        }
+        turns.fail(vat, id, step, parked.resolver, parked.failure);
+        unparkAlone(vat, id);
+        return true;
+    }
+
+    private void unparkAlone(Vat vat, long id) {
+        unpark(Objects.requireNonNull(stalls.remove(vat.id, id)));
     }
 
     private void failParked(Vat vat, Stall stall, ParkedTurns.Row parked) {
@@ -395,6 +460,8 @@ public final class Parking {
 
     private void remove(Vat vat, long object) {
         stalls.remove(vat.id, object);
-        protocol.exports.release(object, 1);
+        if (!isOfOneStep(object)) {
+            protocol.exports.release(object, 1);
+        }
     }
 }

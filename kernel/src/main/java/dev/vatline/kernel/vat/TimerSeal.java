@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A vat's secret, which turns the id of a step into the number of its timer and back. Ids are in sequence, and a timer can
@@ -34,6 +35,11 @@ record TimerSeal(long secret, long sinceMillis) {
             high = rotate(((high ^ keys[round]) - low) & WORD, 8);
         }
         return withBlock(timer, high, low);
+    }
+
+    /** Whether this is a delayed step whose timer, if it has one, is its plain id. */
+    boolean isNewerThan(@Nullable Continuation step) {
+        return step != null && step.sinceMillis < sinceMillis && step.promises.length == 0 && !step.isCall;
     }
 
     void write(Encoder out) {

@@ -43,6 +43,10 @@ public final class Turns {
     private final Protocol protocol;
     private final VatMeters meters;
     public final HandOuts handOuts;
+
+    /** See {@link Delivery#idPrefix}. */
+    public final long idPrefix;
+
     public Observer observer = Observer.NONE;
 
     public ResidentList residents = (afterId, limit) -> List.of();
@@ -72,6 +76,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
+        idPrefix = programs.newSecret();
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
@@ -153,6 +158,7 @@ public final class Turns {
         Trace trace = observer.turnStarted(continuation.trace, continuation.promises, Names.NONE);
         Actor actor = Actor.ofTurn(vat.id, continuation.object, trace, null);
         View view = new View(vat, actor, continuation.message, !continuation.isCall, null);
+        view.stepId = id;
         view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
         if (view.waits(turn, true)) {
@@ -188,7 +194,7 @@ public final class Turns {
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
-                && failures.failAndKeep(vat, call, Names.NONE, failure, actor.trace());
+                && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
             protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());
@@ -248,6 +254,7 @@ public final class Turns {
         private Set<Long> listedRoots = Set.of();
         private Runnable whenSaved = () -> {};
         private long pardonedMillis;
+        private long stepId = Names.NONE;
         private boolean isHandingOut;
         private HandOuts.@Nullable Plan standIns;
 
@@ -284,7 +291,8 @@ public final class Turns {
             if (isParked && outcome instanceof Outcome.Failure why) {
                 observer.turnParked(this, why);
             }
-            return new Turn(List.of(), outcome, isParked, turn.resolver());
+            Turn.Parked how = turn.isParked() ? turn.parked() : Turn.Parked.WITH_ITS_OBJECT;
+            return new Turn(List.of(), outcome, isParked ? how : Turn.Parked.NO, turn.resolver());
         }
 
         private Turn lighten(Turn turn) {
@@ -464,15 +472,13 @@ public final class Turns {
         @Override
         public long stepOf(long timer) {
             TimerSeal seal = timerSeal();
-            if (seal == null) {
-                return timer;
-            }
-            Continuation earlier = continuations.peek(vat.id, timer);
-            boolean isPlain = earlier != null
-                    && earlier.sinceMillis < seal.sinceMillis()
-                    && earlier.promises.length == 0
-                    && !earlier.isCall;
-            return isPlain ? timer : seal.open(timer);
+            return seal == null ? timer : seal.open(timer);
+        }
+
+        @Override
+        public boolean isUnsealedTimer(long timer) {
+            TimerSeal seal = timerSeal();
+            return seal != null && timer != stepId && seal.isNewerThan(continuations.peek(vat.id, timer));
         }
 
         /** A host gives its timers to nobody. */
@@ -487,6 +493,11 @@ public final class Turns {
         @Override
         public long fresh(Names.Kind kind) {
             return store.fresh(kind);
+        }
+
+        @Override
+        public long idPrefix() {
+            return idPrefix;
         }
 
         @Override

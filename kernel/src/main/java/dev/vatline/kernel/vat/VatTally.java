@@ -109,7 +109,11 @@ public final class VatTally {
         Set<Key> triedCalls = new HashSet<>();
         Space.STALLS.forEach(rows, (key, in) -> {
             Parking.Stall stall = Parking.Stall.read(in);
-            tally.hold(key.minor(), 1);
+            if (Parking.isOfOneStep(key.minor())) {
+                tally.named(key.minor());
+            } else {
+                tally.hold(key.minor(), 1);
+            }
             if (stall.isCallTried) {
                 triedCalls.add(new Key(key.minor(), stall.calls.head()));
             }

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's structures against plain collections, across flushes and reopenings. */
 class StoreTest {
@@ -201,15 +200,6 @@ class StoreTest {
     void aLaterRestoreSkipsFurtherHoweverOldTheBackupIs() {
         assertThat(firstSerialAfter(Duration.ofDays(400)))
                 .isLessThan(firstSerialAfter(Duration.ofDays(401)) - 100_000_000);
-    }
-
-    @Test
-    @ExpectedToFail("a restore cannot know how many ids an earlier restore of its backup has used")
-    void itAlsoSkipsThoseOfABusyRestoreOfAnOldBackup() {
-        long usedInADay = 10_000 * Duration.ofDays(1).toSeconds();
-
-        assertThat(firstSerialAfter(Duration.ofDays(400)) + usedInADay)
-                .isLessThan(firstSerialAfter(Duration.ofDays(401)));
     }
 
     private long firstSerialAfter(Duration age) {

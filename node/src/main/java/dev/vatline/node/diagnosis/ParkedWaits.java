@@ -44,7 +44,7 @@ record ParkedWaits(Probe probe, Trail trail) {
         }
     }
 
-    private void parked(int kernel, long id) {
+    void parked(int kernel, long id) {
         if (probe.row(kernel, Space.PARKED_TURNS, 0, id, Fact.Parked.class) instanceof Fact.Parked(ParkedTurn turn)) {
             trail.add(
                     Wait.Kind.PARKED,

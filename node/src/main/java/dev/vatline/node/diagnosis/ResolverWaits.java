@@ -104,6 +104,14 @@ final class ResolverWaits {
                     step.id(),
                     ageMillis,
                     what + ", which failed: `vatline failures` can retry it");
+        } else if (probe.row(kernel, Space.STALLS, vat, step.id(), Fact.Stalled.class) != null) {
+            trail.add(
+                    Wait.Kind.CONTINUATION,
+                    kernel,
+                    step.id(),
+                    ageMillis,
+                    what + ", which is parked alone",
+                    () -> new ParkedWaits(probe, trail).parked(kernel, step.id()));
         } else if (step.awaitsCut() && !isStalled) {
             trail.add(
                     Wait.Kind.CONTINUATION,

@@ -18,6 +18,8 @@ public final class Migrations {
         all.add(new ListedTableSizes());
         all.add(new KeyFingerprints());
         all.add(new KernelMerges());
+        all.add(new ExplicitCallIds.InOpenCalls());
+        all.add(new ExplicitCallIds.InEvents());
         return all;
     }
 

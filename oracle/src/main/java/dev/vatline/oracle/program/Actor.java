@@ -68,6 +68,13 @@ public final class Actor {
                 : List.of(new Event.Delivered(letter.id(), object, message.refs(), List.of()));
     }
 
+    /** As {@link #parked}, for a wait's turn that holds up no other. */
+    public static List<Event> parkedAlone(Ref object, Result.Data message) {
+        return parked(object, message).isEmpty()
+                ? List.of()
+                : List.of(new Event.ParkedAlone(Letter.read(message).id()));
+    }
+
     /** What a stage records when it parks a turn. Nothing, for a turn whose running would not be recorded either. */
     public static List<Event> parked(Ref object, Result.Data message) {
         Letter letter = Letter.read(message);

@@ -81,7 +81,7 @@ public interface Host extends FrontDesk {
     Promise<Void> holdOwnLostSessions(boolean isHeld);
 
     /** At the shard of the references' names. */
-    Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references);
+    Promise<Map<String, Long>> keepShownOfShard(String holder, Map<String, Remote> references);
 
     /** At the name's shard. */
     Remote findShown(ShownReferences.Key key);

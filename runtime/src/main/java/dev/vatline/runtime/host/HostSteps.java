@@ -10,6 +10,7 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A host's continuations. */
@@ -38,6 +39,8 @@ interface HostSteps {
     void forgetShown(ShownReferences.Key key);
 
     Promise<Void> allKept(List<Promise<Void>> parts);
+
+    Promise<Map<String, Long>> joinMarks(List<Promise<Map<String, Long>>> parts);
 
     Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
 

@@ -179,8 +179,7 @@ public final class KernelPrograms implements Programs {
 
     private TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
         return new TurnRunner(
-                new TurnScope(delivery).doubting(installation.doubtful()).inVersion(installation.current()),
-                jar.codeOf(delivery.program()));
+                new TurnScope(delivery).doubting(installation.doubtful()), jar.codeOf(delivery.program()));
     }
 
     private Installed installed(Delivery delivery) {

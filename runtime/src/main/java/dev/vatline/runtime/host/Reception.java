@@ -15,6 +15,7 @@ import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.ShownNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -111,14 +112,14 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
-    public Promise<Void> keepShown(Map<String, Remote> references) {
-        List<Promise<Void>> parts = keepAtShards(holder(), references);
-        return after(parts).allKept(parts);
+    public Promise<Map<String, Long>> keepShown(Map<String, Remote> references) {
+        List<Promise<Map<String, Long>>> parts = keepAtShards(holder(), references);
+        return after(parts).joinMarks(parts);
     }
 
-    final List<Promise<Void>> keepAtShards(String holder, Map<String, Remote> references) {
+    final List<Promise<Map<String, Long>>> keepAtShards(String holder, Map<String, Remote> references) {
         Map<Host, Map<String, Remote>> byShard = new LinkedHashMap<>();
-        List<Promise<Void>> parts = new ArrayList<>();
+        List<Promise<Map<String, Long>>> parts = new ArrayList<>();
         references.forEach((name, reference) -> {
             Refusals.checkName("reference", name);
             Host shard = hosts().shardOf(name);
@@ -134,6 +135,13 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Map<String, Long>> joinMarks(List<Promise<Map<String, Long>>> parts) {
+        Map<String, Long> marks = new LinkedHashMap<>();
+        parts.forEach(part -> marks.putAll(part.get()));
+        return Promise.of(marks);
+    }
+
+    @Override
     public Promise<Void> allKept(List<Promise<Void>> parts) {
         parts.forEach(Promise::get);
         return Promise.done();
@@ -142,7 +150,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     @Override
     public Remote shown(String name) {
         Refusals.checkName("reference", name);
-        return hosts().shardOf(name).findShown(new ShownReferences.Key(holder(), name));
+        return hosts().shardOf(ShownNames.withoutMark(name)).findShown(new ShownReferences.Key(holder(), name));
     }
 
     @Override

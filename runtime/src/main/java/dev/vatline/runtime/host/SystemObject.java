@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -146,10 +147,10 @@ public final class SystemObject extends Reception {
 
     /** A caller with no session is only shown the names of a result's references, so its node need not be given them. */
     private Keyed withoutReferences(KeyedCalls.Key key, Value result, List<Map<String, Remote>> lots) {
-        List<Promise<Void>> parts = lots.stream()
+        List<Promise<Map<String, Long>>> parts = lots.stream()
                 .flatMap(lot -> keepAtShards(key.holder(), lot).stream())
                 .toList();
-        NameHandle kept = References.exported(after(parts).allKept(parts), hosts.scope());
+        NameHandle kept = References.exported(after(parts).joinMarks(parts), hosts.scope());
         List<Long> names = Arrays.stream(result.references()).boxed().toList();
         return new Keyed(
                 Optional.empty(),
@@ -257,14 +258,16 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references) {
+    public Promise<Map<String, Long>> keepShownOfShard(String holder, Map<String, Remote> references) {
         requireHost();
+        long newMark = hosts.scope().delivery().idPrefix();
+        Map<String, Long> marks = new LinkedHashMap<>();
         references.forEach((name, reference) -> {
             var key = new ShownReferences.Key(holder, name);
-            new ShownReferences(shown)
-                    .keep(key, reference, schedule(hosts.keyLifetime(), steps -> steps.forgetShown(key)));
+            Timer expiry = schedule(hosts.keyLifetime(), steps -> steps.forgetShown(key));
+            marks.put(name, new ShownReferences(shown).keep(key, reference, expiry, newMark));
         });
-        return Promise.done();
+        return Promise.of(marks);
     }
 
     @Override

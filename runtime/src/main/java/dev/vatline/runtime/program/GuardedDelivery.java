@@ -96,10 +96,21 @@ public final class GuardedDelivery implements Delivery {
         return read(() -> kernel.stepOf(timer));
     }
 
+    @Override
+    public boolean isUnsealedTimer(long timer) {
+        requireHeadroom();
+        return read(() -> kernel.isUnsealedTimer(timer));
+    }
+
     /** It only advances a counter, and a name that is skipped does no harm. */
     @Override
     public long fresh(Names.Kind kind) {
         return kernel.fresh(kind);
+    }
+
+    @Override
+    public long idPrefix() {
+        return kernel.idPrefix();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
 import dev.vatline.base.Encoder;
 import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.EnumShape;
@@ -118,6 +119,8 @@ public final class KeyCodec {
     private static void write(Shape shape, @Nullable Object key, Encoder out, Scope scope, List<Long> mentioned) {
         if (key == null) {
             throw ValueException.wrongType("a table's key cannot be null, or contain one");
+        } else if (key instanceof Timer timer) {
+            scope.writing(timer);
         }
         switch (shape) {
             case Shape.Primitive primitive -> writeScalar(primitive.scalar(), key, out);
@@ -178,7 +181,11 @@ public final class KeyCodec {
                 for (int i = 0; i < parts.length; i++) {
                     parts[i] = read(record.components().get(i), in, scope);
                 }
-                yield record.record().make(parts);
+                Object key = record.record().make(parts);
+                if (key instanceof Timer timer) {
+                    scope.foundSaved(timer);
+                }
+                yield key;
             }
             case Shape.RemoteOf remote -> remote.proxy(scope.handle(readLong(in)));
             case Shape.PromiseOf(Shape value) -> References.promise(scope.handle(readLong(in)), value);

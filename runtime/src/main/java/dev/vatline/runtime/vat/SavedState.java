@@ -96,6 +96,7 @@ public final class SavedState {
             if (shared != null) {
                 in.share(shared);
             }
+            in.expectSaved();
             skipItems(in, USUAL_ITEMS - 1);
             for (ObjectType.Slot slot : type.slotsInOrder()) {
                 in.nextField();
@@ -126,6 +127,7 @@ public final class SavedState {
     private static void requireShared(Value state, SharedValues shared, ObjectType type, TurnScope scope) {
         ValueReader.read(state, scope, in -> {
             in.share(shared);
+            in.expectSaved();
             skipItems(in, USUAL_ITEMS - 1);
             for (ObjectType.Slot slot : type.slotsInOrder()) {
                 in.nextField();

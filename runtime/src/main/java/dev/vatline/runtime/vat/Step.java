@@ -12,19 +12,16 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A continuation that a turn is saving, and the handle of its result. The result gets a promise only if the turn uses
  * it, so that the failure of a step that nobody waits for is reported as unobserved.
  *
- * <p>Its message is a call's message and a last byte of flags. They say whether the last reference is the result's
- * resolver, whether the four bytes before them are the {@linkplain TurnScope#soleVersion version} that saved it, and whether
- * it is given the result of a call that its own vat made.
+ * <p>Its message is a call's message and a last byte, whose lowest bit says whether the last reference is the result's
+ * resolver.
  */
 final class Step implements NameHandle, InvocationHandler {
     /** Makes the act that says what the step waits for. */
@@ -33,8 +30,6 @@ final class Step implements NameHandle, InvocationHandler {
     }
 
     private static final int HAS_RESOLVER = 1;
-    private static final int HAS_VERSION = 2;
-    private static final int HAS_OWN_RESULT = 4;
 
     private final TurnScope scope;
     private final LiveObject owner;
@@ -65,23 +60,8 @@ final class Step implements NameHandle, InvocationHandler {
         }
         Value message = delivery.message();
         long[] names = message.references();
-        return has(message.bytes(), HAS_RESOLVER) ? names[names.length - 1] : Names.NONE;
-    }
-
-    /** Empty if it was saved by an earlier release, on the class path, or with a promise that another version could answer. */
-    static OptionalInt versionOf(Value message) {
         byte[] bytes = message.bytes();
-        return has(bytes, HAS_VERSION)
-                ? OptionalInt.of(ByteBuffer.wrap(bytes).getInt(bytes.length - 1 - Integer.BYTES))
-                : OptionalInt.empty();
-    }
-
-    static boolean hasOwnResult(Value message) {
-        return has(message.bytes(), HAS_OWN_RESULT);
-    }
-
-    private static boolean has(byte[] message, int flag) {
-        return (message[message.length - 1] & flag) != 0;
+        return (bytes[bytes.length - 1] & HAS_RESOLVER) != 0 ? names[names.length - 1] : Names.NONE;
     }
 
     long id() {
@@ -134,16 +114,7 @@ final class Step implements NameHandle, InvocationHandler {
         if (call == null) {
             throw new IllegalStateException("a wait names no step: write after(promise).step(arguments)");
         }
-        OptionalInt version = scope.soleVersion(call);
-        int length = call.bytes().length;
-        byte[] bytes = Arrays.copyOf(call.bytes(), length + (version.isPresent() ? Integer.BYTES : 0) + 1);
-        if (version.isPresent()) {
-            ByteBuffer.wrap(bytes).putInt(length, version.getAsInt());
-            bytes[bytes.length - 1] |= HAS_VERSION;
-            if (scope.mentionsOwnResult(call)) {
-                bytes[bytes.length - 1] |= HAS_OWN_RESULT;
-            }
-        }
+        byte[] bytes = Arrays.copyOf(call.bytes(), call.bytes().length + 1);
         long[] names = call.references();
         if (resolver != Names.NONE) {
             bytes[bytes.length - 1] |= HAS_RESOLVER;

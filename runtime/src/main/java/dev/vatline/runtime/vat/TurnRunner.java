@@ -39,7 +39,7 @@ public final class TurnRunner {
     public enum Progress {
         /** This version cannot read the object, its row or its saved step. Another might. */
         STATE_UNREADABLE,
-        /** This version has no method that takes this call. */
+        /** This version has no method that takes this call, or cannot read the value of a promise. */
         CALL_UNREADABLE,
         STARTED
     }
@@ -214,6 +214,13 @@ public final class TurnRunner {
         }
         if (progress == Progress.STATE_UNREADABLE) {
             return unreadable(scope, failure);
+        }
+        Failure setAside = scope.whySetAside();
+        if (setAside != null) {
+            progress = Progress.CALL_UNREADABLE;
+            if (delivery.isContinuation()) {
+                return Turn.parkedAlone(Outcomes.threw(setAside, scope.origin()));
+            }
         }
         // A call that throws is undone whole, and its caller is told. A step is the rest of work that has taken effect.
         return delivery.isContinuation() && !isDeliberate

@@ -3,11 +3,13 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.KeptComponents;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
@@ -18,14 +20,12 @@ import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -59,12 +59,13 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
-    private OptionalInt version = OptionalInt.empty();
-    private @Nullable NameIndex givenPromises;
-    private @Nullable NameIndex ownResults;
+    private @Nullable UnsealedTimers timers;
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
+
+    /** Why this step is to be parked alone, whether or not it catches that. */
+    private @Nullable Failure setAside;
 
     public TurnScope(Delivery delivery) {
         this.delivery = delivery;
@@ -77,52 +78,6 @@ public final class TurnScope implements Scope {
     public TurnScope doubting(Optional<Set<String>> components) {
         doubtful = components;
         return this;
-    }
-
-    /** Gives the digest of the deployed jar that runs. */
-    public TurnScope inVersion(String digest) {
-        version = OptionalInt.of(digest.hashCode());
-        return this;
-    }
-
-    /** The version that runs, unless it is on the class path or another may answer the promises of a step with this call. */
-    OptionalInt soleVersion(Value call) {
-        return doubtful.isPresent() || (isStepOfOtherVersion() && passesOnAPromise(call))
-                ? OptionalInt.empty()
-                : version;
-    }
-
-    /** Whether a step's call has the result of a call that this vat made. The turn must have made all of its calls. */
-    boolean mentionsOwnResult(Value call) {
-        if (ownResults == null) {
-            ownResults = new NameIndex();
-            for (Act act : acts) {
-                if (act instanceof Act.Send send && send.result() != Names.NONE) {
-                    ownResults.add(send.result());
-                }
-            }
-        }
-        return Arrays.stream(call.references()).anyMatch(ownResults::contains)
-                || (isStepWithOwnResult() && passesOnAPromise(call));
-    }
-
-    private boolean isStepWithOwnResult() {
-        return delivery.isContinuation() && Step.hasOwnResult(delivery.message());
-    }
-
-    private boolean isStepOfOtherVersion() {
-        return delivery.isContinuation() && !version.equals(Step.versionOf(delivery.message()));
-    }
-
-    /** A step that times out waits again for the same promise, which is no newer for that. */
-    private boolean passesOnAPromise(Value call) {
-        if (givenPromises == null) {
-            givenPromises = new NameIndex();
-            Arrays.stream(delivery.message().references())
-                    .filter(Names::isPromise)
-                    .forEach(givenPromises::add);
-        }
-        return Arrays.stream(call.references()).anyMatch(givenPromises::contains);
     }
 
     /** A library's static field can keep a reference or a table past its turn. It must not work in another. */
@@ -212,36 +167,54 @@ public final class TurnScope implements Scope {
     public void foundInResult(Object record, List<Unknown> components) {
         for (Unknown component : components) {
             if (doubtful.isPresent() && doubtful.get().contains(component.name())) {
-                throw unfit(new ValueException(
+                throw new ValueException(
                         ValueException.Kind.WOULD_LOSE_DATA,
                         "a result has a " + record.getClass().getSimpleName() + " with "
-                                + Values.quote(component.name()) + ", which only another version knows"));
+                                + Values.quote(component.name()) + ", which only another version knows");
             }
         }
     }
 
     /**
-     * Whoever resolves a promise chooses its value, and must not be able to park the object that waits for it. So a value that
-     * does not fit is a failure, unless another version may have meant it: of this program, or of one that it called.
+     * Nothing tells a caller's wrong value from one that another version meant. So a step must neither be lost for it, nor stop
+     * its object.
      */
     @Override
     public RuntimeException unreadable(RuntimeException error) {
-        if (Names.isHost(delivery.object()) || unfit != null || !(error instanceof ValueException bad)) {
+        if (Names.isHost(delivery.object())) {
             return error;
         }
-        boolean isOnClassPath = delivery.program().isEmpty() && doubtful.isEmpty();
-        boolean isOfTheRightKind = bad.kind() == ValueException.Kind.WRONG_TYPE;
-        boolean mayBeOfOtherVersion = isOnClassPath
-                ? isOfTheRightKind
-                : doubtful.isPresent() || isStepOfOtherVersion() || (isOfTheRightKind && isStepWithOwnResult());
-        if (mayBeOfOtherVersion) {
-            return error;
+        Outcome.Failure why = Outcomes.threw(error, origin());
+        return setAside(new Failure(
+                Failure.Certainty.UNKNOWN, why.type(), "a promise's value cannot be read: " + why.message(), origin()));
+    }
+
+    /** Returns what to throw. It fails a call, whose caller is told, and parks a step alone. */
+    Failure setAside(Failure why) {
+        setAside = why;
+        return why;
+    }
+
+    @Nullable
+    Failure whySetAside() {
+        return setAside;
+    }
+
+    @Override
+    public void foundSaved(Timer timer) {
+        timers().trust(timer);
+    }
+
+    @Override
+    public void writing(Timer timer) {
+        timers().requireGenuine(timer);
+    }
+
+    UnsealedTimers timers() {
+        if (timers == null) {
+            timers = new UnsealedTimers(this);
         }
-        return new Failure(
-                Failure.Certainty.UNKNOWN,
-                bad.failureType(),
-                "a promise's value does not have its declared type: " + bad.getMessage(),
-                origin());
+        return timers;
     }
 
     @Override
@@ -388,6 +361,8 @@ public final class TurnScope implements Scope {
     List<Act> finish() {
         if (unfit != null) {
             throw unfit;
+        } else if (setAside != null && delivery.isContinuation()) {
+            throw setAside;
         }
         Optional<Unknown> withheld = kept.withheld();
         if (withheld.isPresent()) {

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,11 @@ final class TurnServices extends CurrentTurn {
     @Override
     public long uniqueId() {
         return delivery.fresh(Names.Kind.RECORD);
+    }
+
+    @Override
+    public UUID globalId() {
+        return new UUID(delivery.idPrefix(), uniqueId());
     }
 
     @Override
@@ -141,7 +147,7 @@ final class TurnServices extends CurrentTurn {
 
     @Override
     public void cancel(Timer timer) {
-        scope.add(new Act.Cancel(scope.delivery().stepOf(timer.id())), 0);
+        scope.add(new Act.Cancel(scope.timers().stepOf(timer)), 0);
     }
 
     private Step step(Durable<?> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline) {
@@ -171,7 +177,9 @@ final class TurnServices extends CurrentTurn {
     @SuppressWarnings("unchecked")
     private <S> Timer cancellable(Step step, Consumer<S> naming) {
         naming.accept((S) step.recorder());
-        return new Timer(delivery.timerOf(step.id()));
+        Timer timer = new Timer(delivery.timerOf(step.id()));
+        scope.timers().trust(timer);
+        return timer;
     }
 
     private long mention(Remote reference) {

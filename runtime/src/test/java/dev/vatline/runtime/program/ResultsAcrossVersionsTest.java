@@ -13,24 +13,27 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.math.BigDecimal;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A step that cannot read a result is parked if another version may have meant it, and otherwise fails. */
+/** A step that cannot read a result is parked alone, whoever gave it and whichever version saved the step. */
 class ResultsAcrossVersionsTest {
     private static final String SOURCE = """
             record Money(BigDecimal amount) { Money { %s } }
             enum State { BOOKED }
             interface Payee extends Remote { Promise<State> deposit(); }
             interface I extends Remote {
-              void pay(Payee payee);
+              void pay(Payee payee); void tolerate(Promise<Long> paid); void addNow(Promise<Long> paid);
               void await(Promise<Long> paid); void price(Promise<Money> price); void book(Promise<State> state);
               void poll(Promise<Long> paid); void renew(Promise<Long> paid); void keep(Promise<Long> paid);
             }
             interface S {
-              void paid(Promise<State> state);
+              void paid(Promise<State> state); void shrug(Promise<Long> paid);
               void settle(Promise<Long> paid); void note(Promise<Money> price); void booked(Promise<State> state);
               void check(Promise<Long> paid); void replace(Promise<Long> paid); void checkKept();
             }
@@ -38,6 +41,9 @@ class ResultsAcrossVersionsTest {
               long total; Money last; State state; Promise<Long> kept;
               public void pay(Payee payee) { paid(payee.deposit()); }
               public void paid(Promise<State> p) { if (p.isSettled()) booked(p); else within(Duration.ofSeconds(1), p).paid(p); }
+              public void tolerate(Promise<Long> paid) { after(paid).shrug(paid); }
+              public void shrug(Promise<Long> paid) { try { settle(paid); } catch (Failure e) { total = -1; } }
+              public void addNow(Promise<Long> paid) { settle(paid); }
               public void book(Promise<State> state) { after(state).booked(state); }
               public void booked(Promise<State> booked) { state = booked.get(); }
               public void poll(Promise<Long> paid) { within(Duration.ofSeconds(1), paid).check(paid); }
@@ -55,103 +61,72 @@ class ResultsAcrossVersionsTest {
     record Money(BigDecimal amount) {}
 
     private LoadedProgram program = LoadedProgram.load(Jars.compile(SOURCE.formatted("")));
-    private String digest = "first";
     private Optional<Set<String>> doubtful = Optional.empty();
     private final Bench bench = new Bench("app", this::run);
     private final long object = bench.create("app.A");
 
-    @Test
-    void oneThatTheRunningVersionSavedFails() {
-        Turn turn = resume(save("await"), "text");
+    @ParameterizedTest
+    @CsvSource({"await, text", "book, BOOKED_LATE", "pay, BOOKED_LATE"})
+    void anUnreadableValueParksItsStepAlone(String method, String value) {
+        assertParkedAlone(resume(save(method), value), "WrongType");
+    }
 
-        assertThat(turn.isParked()).isFalse();
-        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
+    @ParameterizedTest
+    @ValueSource(strings = {"poll", "renew", "keep", "pay"})
+    void aStepThatWaitedAgainOrReadsAFieldIsParkedAlone(String method) {
+        assertParkedAlone(resume(timeOut(save(method)), 1.5), "WrongType");
     }
 
     @Test
-    void oneThatWaitedAgainInTheSameVersionOrForANewPromiseFails() {
-        assertThat(resume(timeOut(save("poll")), "text").isParked()).isFalse();
-
-        Act.Await step = save("renew");
-        digest = "second";
-        Turn turn = resume(timeOut(step), "text");
-
-        assertThat(turn.isParked()).isFalse();
-        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
+    void aStepThatCatchesTheFailureIsStillParked() {
+        assertParkedAlone(resume(save("tolerate"), "text"), "WrongType");
     }
 
     @Test
-    void oneThatWaitedThroughAnUpgradeIsParked() {
-        Act.Await step = save("await");
-        digest = "second";
-
-        assertThat(resume(step, "text").isParked()).isTrue();
-        assertThat(resume(step, 5).outcome()).isEqualTo(Outcome.Data.NOTHING);
-    }
-
-    @Test
-    void soIsOneThatTimedOutAfterItAndWaitedAgain() {
-        Act.Await first = save("poll");
-        digest = "second";
-        Act.Await third = timeOut(timeOut(first));
-
-        assertThat(resume(third, "text").isParked()).isTrue();
-    }
-
-    @Test
-    void soIsOneThatWasSavedDuringIt() {
-        doubtful = Optional.of(Set.of());
-        Act.Await step = save("await");
-        doubtful = Optional.empty();
-
-        assertThat(resume(step, "text").isParked()).isTrue();
-    }
-
-    @Test
-    void soIsOneThatMeetsAWidenedValueAfterARollback() {
+    void aWidenedValueAfterARollbackParksItsStepAlone() {
         Act.Await step = save("await");
         doubtful = Optional.of(Set.of());
 
-        assertThat(resume(step, new BigDecimal("99.50")).isParked()).isTrue();
+        assertParkedAlone(resume(step, new BigDecimal("99.50")), "WrongType");
     }
 
     @Test
-    @ExpectedToFail("a result may come from a caller that the constructor is there to correct, so it is not compared")
-    void soIsOneWhoseResultANewConstructorWouldRound() {
+    void aComponentThatOnlyAnotherVersionKnowsParksItsStepAlone() {
+        record Priced(BigDecimal amount, String currency) {}
+        doubtful = Optional.of(Set.of("currency"));
+
+        assertParkedAlone(resume(save("price"), new Priced(BigDecimal.ONE, "EUR")), "WouldLoseData");
+    }
+
+    @Test
+    void aResultThatANewConstructorWouldRoundWaitsForARollback() {
         Act.Await step = save("price");
-        digest = "second";
+        LoadedProgram first = program;
+        program = LoadedProgram.load(Jars.compile(SOURCE.formatted("amount = amount.setScale(2, RoundingMode.DOWN);")));
+        assertParkedAlone(resume(step, new Money(new BigDecimal("1.005"))), "WouldLoseData");
+
+        program = first;
+        assertThat(bench.resume(step).outcome()).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void aConstructorMayStillRoundWhatJsonSpeltOut() {
         program = LoadedProgram.load(Jars.compile(SOURCE.formatted("amount = amount.setScale(2, RoundingMode.DOWN);")));
 
-        assertThat(resume(step, new Money(new BigDecimal("1.005"))).isParked()).isTrue();
+        assertThat(resume(save("price"), Map.of("amount", new BigDecimal("1.005")))
+                        .outcome())
+                .isEqualTo(Outcome.Data.NOTHING);
     }
 
     @Test
-    @ExpectedToFail("a promise does not say which version's time it is from, and the new step has only the field")
-    void soIsOneThatReadsAnOlderPromiseFromAField() {
-        Act.Await step = save("keep");
-        digest = "second";
+    void aCallThatCannotReadAPromiseFails() {
+        long promise = bench.fresh(Names.Kind.PROMISE);
+        bench.settle(promise, Outcomes.of("text", bench.scope()));
 
-        assertThat(resume(timeOut(step), "text").isParked()).isTrue();
-    }
-
-    @Test
-    void soIsOneWhoseOwnCallGivesAConstantThatAnotherProgramHasGained() {
-        assertThat(resume(save("pay"), "BOOKED_LATE").isParked()).isTrue();
-        assertThat(resume(timeOut(save("pay")), "BOOKED_LATE").isParked()).isTrue();
-    }
-
-    @Test
-    void butNotIfItGivesAnotherKindOfThing() {
-        Turn turn = resume(save("pay"), 1.5);
+        Turn turn = bench.call(object, "addNow", bench.reference(promise));
 
         assertThat(turn.isParked()).isFalse();
         assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo("WrongType");
-    }
-
-    @Test
-    @ExpectedToFail("in a promise that it was passed, that cannot be told from a caller's wrong value")
-    void soIsOneThatMeetsAConstantThatAnotherProgramHasGained() {
-        assertThat(resume(save("book"), "BOOKED_LATE").isParked()).isTrue();
     }
 
     @Test
@@ -166,6 +141,11 @@ class ResultsAcrossVersionsTest {
 
         assertThat(app.upgrade(source.formatted("Receipt", "new Receipt(amount)")))
                 .isNotEmpty();
+    }
+
+    private static void assertParkedAlone(Turn turn, String failureType) {
+        assertThat(turn.parked()).isEqualTo(Turn.Parked.ALONE);
+        assertThat(((Outcome.Failure) turn.outcome()).type()).isEqualTo(failureType);
     }
 
     /** Runs a step whose promise has not settled, and returns the one that it saves. */
@@ -184,7 +164,6 @@ class ResultsAcrossVersionsTest {
     }
 
     private Turn run(Delivery delivery) {
-        return new TurnRunner(new TurnScope(delivery).doubting(doubtful).inVersion(digest), program.codeOf("app"))
-                .run(_ -> null);
+        return new TurnRunner(new TurnScope(delivery).doubting(doubtful), program.codeOf("app")).run(_ -> null);
     }
 }

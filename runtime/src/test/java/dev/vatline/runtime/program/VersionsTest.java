@@ -381,7 +381,9 @@ class VersionsTest {
         Act.Await step = Bench.acts(app.turn(""), Act.Await.class).getFirst();
 
         app.settle(step, new Pledged(400, 600));
-        assertThat(app.resume(step)).startsWith("parked: WouldLoseData: a result has a Bal with \"pledged\"");
+        assertThat(app.resume(step))
+                .startsWith(
+                        "parked: WouldLoseData: a promise's value cannot be read: a result has a Bal with \"pledged\"");
         app.settle(step, new Annotated(400, "thanks"));
         assertThat(app.resume(step)).isEqualTo("null");
     }

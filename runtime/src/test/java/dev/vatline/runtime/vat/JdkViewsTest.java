@@ -1,6 +1,5 @@
 package dev.vatline.runtime.vat;
 
-import java.util.concurrent.LinkedBlockingDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each kind of view and wrapper that the JDK makes. This fails if a later JDK keeps what is behind one in another way. */
 @SuppressWarnings({"JdkObsolete", "ImmutableEnumChecker"}) // A LinkedList is a value, and the lambdas hold nothing.
@@ -221,6 +220,7 @@ class JdkViewsTest {
     @ParameterizedTest
     @ValueSource(strings = {"lowerCase", "frozenLowerCase", "boundedJdkDeque"})
     void aCollectionOfAnUnlistedClassIsRefused(String script) {
-        assertThatThrownBy(() -> bench.ask(shop, "run", script)).hasMessageContaining("without any rules of its own: copy it");
+        assertThatThrownBy(() -> bench.ask(shop, "run", script))
+                .hasMessageContaining("without any rules of its own: copy it");
     }
 }

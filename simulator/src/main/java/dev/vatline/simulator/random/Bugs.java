@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Faults in a run's programs, which park their turns, and the operator who retries or fails those. */
 final class Bugs {
     private static final int PERCENT = 5;
+    private static final int MISREAD_PERCENT = 10;
     private static final Duration ROUND = Duration.ofMillis(150);
 
     /** Stops a turn that would get through if it were run again. */
@@ -44,6 +45,11 @@ final class Bugs {
 
     boolean strike() {
         return areActive && dice.nextInt(100) < PERCENT;
+    }
+
+    /** Whether a step is to meet a value that it cannot read, which parks it alone. */
+    boolean misread() {
+        return areActive && dice.nextInt(100) < MISREAD_PERCENT;
     }
 
     /** Looks at each kernel again and again, until the faults end. */

@@ -13,8 +13,10 @@ import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Stage;
 import dev.vatline.oracle.program.Voice;
+import dev.vatline.values.References;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An ordinary durable object whose methods run the random program. */
@@ -67,6 +69,14 @@ final class Player extends Durable<Cues> implements Performer, Cues {
 
     @Override
     public void wake(Parcel message) {
+        if (bugs().misread()) {
+            TurnVoice voice = new TurnVoice();
+            Actor.parkedAlone(new Part(voice, this).self(), voice.unpack(message))
+                    .forEach(voice::note);
+            var _ = References.promise(
+                            Objects.requireNonNull(References.handleOf(export(Performer.class, this))), Long.class)
+                    .get();
+        }
         try {
             hear(message);
         } catch (Actor.Tantrum tantrum) {

@@ -82,7 +82,8 @@ final class Recorder {
             Turn turn = ScopedValue.where(TURN, notes).call(() -> bugs.mishaps.run(programs, delivery));
             boolean hasBug = turn.outcome() instanceof Outcome.Failure failure
                     && failure.type().equals(Bugs.Bug.class.getSimpleName());
-            if (!notes.events.isEmpty() && (hasBug || !(turn.outcome() instanceof Outcome.Failure))) {
+            if (!notes.events.isEmpty()
+                    && (hasBug || turn.parked() == Turn.Parked.ALONE || !(turn.outcome() instanceof Outcome.Failure))) {
                 trueTime.get().ifPresent(notes.events::add);
                 Step step = new Step(delivery.vatName(), delivery.timeMillis(), notes.events);
                 delivery.whenSaved(() -> {

@@ -14,9 +14,11 @@ import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.ShownNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,10 +92,11 @@ class GrownResultsTest extends ClientTestBase {
         chain = List.of(Packed.of(Values.message("report", List.of(), next), next));
 
         FrontDesk.Keyed again = client.await(client.frontDesk().callOnce("key", "same", "press", chain));
-        client.await(again.last());
+        Map<?, ?> marks = (Map<?, ?>) client.await(again.last());
 
         assertThat(again.unheld().orElseThrow().names()).map(Names::show).isEqualTo(names);
-        Remote shown = client.frontDesk().shown(names.getLast());
+        Remote shown =
+                client.frontDesk().shown(ShownNames.withMark(names.getLast(), (Long) marks.get(names.getLast())));
         assertThat(client.await(References.<byte[]>promise(References.handleOf(shown), byte[].class)))
                 .hasSize(PAGE_BYTES);
         client.close();

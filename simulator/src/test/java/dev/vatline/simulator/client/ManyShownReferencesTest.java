@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.ShownNames;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,10 +27,10 @@ class ManyShownReferencesTest {
         Map<String, Remote> references = new LinkedHashMap<>();
         IntStream.range(0, COUNT).forEach(number -> references.put("r" + number, desk));
 
-        client.await(client.frontDesk().keepShown(references));
+        Map<String, Long> marks = client.await(client.frontDesk().keepShown(references));
 
         for (int number = COUNT - 1; number > 0; number -= 999) {
-            Remote shown = client.frontDesk().shown("r" + number);
+            Remote shown = client.frontDesk().shown(ShownNames.withMark("r" + number, marks.get("r" + number)));
             assertThat(client.await(shown)).isEqualTo(desk);
         }
     }

@@ -13,11 +13,12 @@ import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ObjectsTest extends ClientTestBase {
-    private record Heard(long number, long call) {}
+    private record Heard(long number, UUID call) {}
 
     private final Client operator = world.client("south");
     private final Desk desk = desk(operator, "desk", WEST);

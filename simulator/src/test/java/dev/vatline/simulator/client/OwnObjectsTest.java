@@ -17,6 +17,7 @@ import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,7 +171,7 @@ class OwnObjectsTest extends ClientTestBase {
 
     @Test
     void aRetriedCallKeepsItsIdThroughFailoversAndRestarts() {
-        List<Long> ids = new ArrayList<>();
+        List<UUID> ids = new ArrayList<>();
         Client client = process.client();
         Desk.Listener listener = client.publish("ear", Desk.Listener.class, _ -> {
             ids.add(client.callId());

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,7 @@ class RestoredSessionsTest extends ClientTestBase {
     void aLastingSessionKeepsItsUnansweredCallsAndItsKeys() {
         Client feed = feedIn(world);
         Desk desk = desk(feed, "desk", 4);
-        List<Long> callIds = new ArrayList<>();
+        List<UUID> callIds = new ArrayList<>();
         feed.await(desk.listen(feed.publish("listener", Desk.Listener.class, _ -> {
             callIds.add(feed.callId());
             return feed.promise(new CompletableFuture<>());
@@ -77,7 +78,7 @@ class RestoredSessionsTest extends ClientTestBase {
 
     @Test
     void aCallIdThatTheOldClusterUsedAfterTheBackupIsNotUsedAgain() {
-        List<Long> callIds = new ArrayList<>();
+        List<UUID> callIds = new ArrayList<>();
         Client feed = feedIn(world);
         Desk desk = desk(feed, "desk", 4);
         feed.await(desk.listen(listenerOf(feed, callIds)));
@@ -94,12 +95,16 @@ class RestoredSessionsTest extends ClientTestBase {
             upTo(100).stream().map(found::announce).toList().forEach(client::await);
         }
 
-        assertThat(callIds).hasSize(200).doesNotHaveDuplicates().isSorted();
+        assertThat(callIds)
+                .hasSize(200)
+                .map(UUID::getLeastSignificantBits)
+                .doesNotHaveDuplicates()
+                .isSorted();
     }
 
     @Test
     void aLaterRestoreOfTheSameBackupRepeatsNoCallIdOfAnEarlierOne() {
-        List<Long> callIds = new ArrayList<>();
+        List<UUID> callIds = new ArrayList<>();
         Client feed = feedIn(world);
         feed.await(desk(feed, "desk", 4).listen(listenerOf(feed, callIds)));
         Restore backup = Backups.take(world, folder);
@@ -115,7 +120,7 @@ class RestoredSessionsTest extends ClientTestBase {
         assertThat(callIds).hasSize(200).doesNotHaveDuplicates();
     }
 
-    private static Desk.Listener listenerOf(Client client, List<Long> callIds) {
+    private static Desk.Listener listenerOf(Client client, List<UUID> callIds) {
         return client.publish("listener", Desk.Listener.class, number -> {
             callIds.add(client.callId());
             return Promise.of(number);

@@ -1,9 +1,11 @@
 package dev.vatline.simulator.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -13,7 +15,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedAsWiderTypeTest {
     record Report(Collection<Integer> waiting) {}
@@ -58,11 +59,13 @@ class SharedAsWiderTypeTest {
     }
 
     @Test
-    @ExpectedToFail("the first place is read as a list before the second's type is known, so the turn fails")
-    void evenIfTheWiderFieldComesFirst() {
+    void aWiderFieldThatComesFirstIsRefusedWithAdvice() {
         Client client = World.plan().regions("east").start().client("east");
         Line line = client.create("line", Line.class, Blueprint.of(ReportFirst.class));
 
-        assertThat(client.await(line.join(1))).isEqualTo("[1]");
+        assertThatThrownBy(() -> client.await(line.join(1)))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.type()).isEqualTo("UnsupportedType"))
+                .hasMessageContainingAll("Collection<Integer>", "Deque<Integer>", "declare both alike, or copy it");
     }
 }

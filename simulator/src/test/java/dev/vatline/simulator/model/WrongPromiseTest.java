@@ -10,12 +10,16 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.turn.ParkedTurn;
+import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.simulator.World;
+import dev.vatline.values.References;
+import dev.vatline.values.directory.Move;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call cannot check a promise that it is given, so a value of the wrong type must not stop its object. */
 class WrongPromiseTest {
@@ -75,30 +79,50 @@ class WrongPromiseTest {
 
     private final World world = World.plan().regions("east").start();
     private final Client client = world.client("east");
-    private final Till till = client.await(client.create("till", Till.class, Blueprint.of(SavedTill.class)));
+    private final Till till = client.await(
+            client.create("till", Till.class, Blueprint.of(SavedTill.class).onKernel(0)));
 
     @Test
-    void aValueOfAnotherKindFailsOnlyItsOwnCall() {
-        for (Object wrong : List.of(till, "ok", 1.5, List.of(1), true)) {
-            Promise<Long> result = till.addLater(promiseOf(wrong));
+    void aWrongValueHoldsUpOnlyItsOwnStepUntilAnOperatorFailsIt() {
+        List<Promise<Long>> results = Stream.of(till, "ok", 1.5, List.of(1), true, BigInteger.TEN.pow(30))
+                .map(wrong -> till.addLater(promiseOf(wrong)))
+                .toList();
+        world.run(Duration.ofSeconds(1));
 
-            Failure failure = catchThrowableOfType(Failure.class, () -> client.await(result, Duration.ofSeconds(5)));
-            assertThat(failure.type()).as(wrong.toString()).isEqualTo("WrongType");
-            assertThat(failure.certainty()).isEqualTo(Failure.Certainty.UNKNOWN);
-        }
         assertThat(client.await(till.addLater(promiseOf(2)))).isEqualTo(2);
-        assertThat(world.census().parkedTurns()).isZero();
+        assertThat(results).noneMatch(Promise::isSettled);
+        decideAll(Decide.Action.RETRY);
+        assertThat(parked()).hasSize(6).allSatisfy(turn -> {
+            assertThat(turn.failure().type()).isEqualTo("WrongType");
+            assertThat(turn.object()).isEqualTo(References.handleOf(till).name());
+            assertThat(turn.attempts()).isEqualTo(2);
+        });
+
+        decideAll(Decide.Action.FAIL);
+        assertThat(results).map(result -> result.failure().orElseThrow().type()).containsOnly("FailedByOperator");
+        assertThat(parked()).isEmpty();
     }
 
     @Test
-    void soDoesItIfTheStepFirstAsksWhetherItSucceeded() {
+    void aStepThatFirstAsksWhetherItSucceededIsParkedAlone() {
         Promise<String> result = till.describeLater(promiseOf(List.of(1, "two")));
 
-        Failure failure = catchThrowableOfType(Failure.class, () -> client.await(result, Duration.ofSeconds(5)));
-        assertThat(failure.type()).isEqualTo("WrongType");
-        assertThat(failure.certainty()).isEqualTo(Failure.Certainty.UNKNOWN);
         assertThat(client.await(till.describeLater(promiseOf(List.of(1, 2))))).isEqualTo("[1, 2]");
-        assertThat(world.census().parkedTurns()).isZero();
+        assertThat(result.isSettled()).isFalse();
+        assertThat(parked()).hasSize(1);
+    }
+
+    @Test
+    void aCallThroughTheWrongPromiseDoesNotWaitForItsStep() {
+        Deferred<Till> itself = client.newPromise();
+        var _ = References.call(till, "addLater", List.of(itself.promise()));
+        Promise<Long> through = itself.promise().as(Till.class).addLater(promiseOf(2));
+        world.run(Duration.ofSeconds(1));
+
+        itself.resolver().resolve(till);
+
+        assertThat(client.await(through)).isEqualTo(2);
+        assertThat(parked()).hasSize(1);
     }
 
     @Test
@@ -108,12 +132,33 @@ class WrongPromiseTest {
     }
 
     @Test
-    @ExpectedToFail("on the class path another version may have meant it, so the step is parked")
-    void aNumberThatIsTooLargeFailsOnlyItsOwnCall() {
-        var _ = till.addLater(promiseOf(BigInteger.TEN.pow(30)));
+    void aStepStaysParkedAloneThroughARestartAndMovesAndEndsWithItsVat() {
+        Promise<Long> wrong = till.addLater(promiseOf(BigInteger.TEN.pow(30)));
         world.run(Duration.ofSeconds(1));
 
-        assertThat(world.census().parkedTurns()).isZero();
+        world.nodeOf("till").restart();
+        assertThat(client.await(till.addLater(promiseOf(3)))).isEqualTo(3);
+        for (int kernel : world.kernelIds()) {
+            client.await(client.frontDesk().move(Move.to("till", kernel, Move.Authority.FORCED)));
+            world.run(Duration.ofSeconds(5));
+        }
+        assertThat(client.await(till.addLater(promiseOf(4)))).isEqualTo(7);
+        assertThat(wrong.isSettled()).isFalse();
+        assertThat(world.census().parkedTurns()).isOne();
+
+        client.await(client.end("till"));
+        assertThat(catchThrowableOfType(Failure.class, () -> client.await(wrong)))
+                .isNotNull();
+        world.assertTablesEmpty();
+    }
+
+    private List<ParkedTurn> parked() {
+        return world.kernel(0).parkedTurns();
+    }
+
+    private void decideAll(Decide.Action action) {
+        parked().forEach(turn -> world.await(world.operator("east").ask(Decide.of(0, action, turn.id()))));
+        world.run(Duration.ofSeconds(1));
     }
 
     @SuppressWarnings("unchecked") // As a caller with no types would.

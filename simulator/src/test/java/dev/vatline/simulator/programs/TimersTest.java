@@ -1,11 +1,14 @@
 package dev.vatline.simulator.programs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Kernel;
@@ -13,9 +16,10 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timer is a capability: it cancels its own step, and tells nothing of any other. */
 class TimersTest {
@@ -26,15 +30,68 @@ class TimersTest {
 
         Promise<Void> pay();
 
+        Promise<Void> keep(Timer reminder);
+
+        Promise<Void> remindEverywhere();
+
+        Promise<Void> forgetAll();
+
+        void forgetLater(long reminder);
+
         Promise<String> done();
     }
 
     interface DeskSteps {
         void note(String what);
+
+        void drop(Timer reminder);
+
+        void dropNumber(long reminder);
     }
 
     static final class DeskVat extends Durable<DeskSteps> implements Desk, DeskSteps {
         private String done = "";
+        private final List<Timer> kept = new ArrayList<>();
+        private final Table<Timer, Timer> pairs = table();
+
+        @Override
+        public Promise<Void> keep(Timer reminder) {
+            kept.add(reminder);
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> remindEverywhere() {
+            pairs.put(remind().get(), remind().get());
+            after(Duration.ofMinutes(1)).drop(remind().get());
+            return keep(remind().get());
+        }
+
+        @Override
+        public Promise<Void> forgetAll() {
+            kept.forEach(Timer::cancel);
+            for (Table.Row<Timer, Timer> row : pairs.read(pairs.all(), 10).rows()) {
+                row.key().cancel();
+                row.value().cancel();
+                pairs.remove(row.key());
+            }
+            return Promise.done();
+        }
+
+        @Override
+        public void forgetLater(long reminder) {
+            later().dropNumber(reminder);
+        }
+
+        @Override
+        public void drop(Timer reminder) {
+            reminder.cancel();
+        }
+
+        @Override
+        public void dropNumber(long reminder) {
+            new Timer(reminder).cancel();
+        }
 
         @Override
         public Promise<Timer> remind() {
@@ -107,23 +164,41 @@ class TimersTest {
     }
 
     @Test
-    void aTimerFromBeforeItsVatHadASecretStillWorks() {
+    void unsealedTimersStillWorkFromFieldsRowsKeysAndSteps() {
+        isOldRelease = true;
+        restart();
+        client.await(desk.remindEverywhere());
+        isOldRelease = false;
+        restart();
+        client.await(desk.pay());
+
+        client.await(desk.forgetAll());
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(doneInADay()).isEqualTo("paid ");
+    }
+
+    @Test
+    void anUnsealedTimerFromOutsideIsNeitherCancelledNorSaved() {
         isOldRelease = true;
         restart();
         Timer plain = client.await(desk.remind());
         isOldRelease = false;
         restart();
-        client.await(desk.pay());
 
-        client.await(desk.forget(plain));
+        for (Promise<Void> attempt : List.of(desk.forget(plain), desk.keep(plain))) {
+            assertThat(catchThrowableOfType(Failure.class, () -> client.await(attempt))
+                            .type())
+                    .isEqualTo("NotAllowed");
+        }
+        desk.forgetLater(plain.id());
 
-        assertThat(plain.id()).isLessThan(1 << 24);
-        assertThat(doneInADay()).isEqualTo("paid ");
+        assertThat(doneInADay()).isEqualTo("rang ");
+        assertThat(world.census().parkedTurns()).isOne();
     }
 
     @Test
-    @ExpectedToFail("nothing tells a guess from the plain id that an earlier release gave out as a timer")
-    void norDoesAGuessCancelAStepFromThen() {
+    void aGuessCancelsNoStepFromBeforeItsVatHadASecret() {
         isOldRelease = true;
         restart();
         client.await(desk.pay());

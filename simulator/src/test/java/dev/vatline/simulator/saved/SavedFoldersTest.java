@@ -19,6 +19,7 @@ class SavedFoldersTest {
         "format-1, d54ec39a54116e2cdaf4f04a0dc6c5c4f982f0ae9f47437cc5b4faa5841b7a16",
         "format-1-replicated, a90204fe4b03249590742a9b153025199685304738f0396e43458498ef2dba03",
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
+        "format-3-ids, 6e0dcb1718c7c913d5e259d06f20c06f6fac2b7d2c50fef1cdb9f085a1e6bce9",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",
         "format-3-tokens, b8455ccb756299d934defc09af0f7a2cfb866b69b6686063cb760158da13cf81",
         "format-3-waiting-keys, 8e26a65f3065c90ce92229770289c86dbc5ff0a7dad5f7f9f8e350e8bd6130e2",

@@ -70,12 +70,12 @@ public interface FrontDesk extends Remote {
     Promise<Boolean> hasEndedUnknown(String key, String failureType);
 
     /**
-     * Keeps references for the caller's holder, under the names that they are shown by, for as long as a key lasts. It is
-     * for callers who have no session to hold them.
+     * Keeps references for the caller's holder, under their names, for as long as a key lasts. It is
+     * for callers who have no session to hold them. The result has the {@linkplain ShownNames mark} of each name.
      */
-    Promise<Void> keepShown(Map<String, Remote> references);
+    Promise<Map<String, Long>> keepShown(Map<String, Remote> references);
 
-    /** A reference that {@link #keepShown} has kept for the caller's holder. */
+    /** A reference that {@link #keepShown} has kept for the caller's holder, by its name with its mark. */
     Remote shown(String name);
 
     /** A ticket of the caller's own kernel, for the caller's holder. It lasts as long as a key, but from one to ten minutes. */

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.UUID;
 
 /**
  * Something that a client must handle once, in order.
@@ -37,15 +38,10 @@ public sealed interface Event {
      * A call on one of the client's objects.
      *
      * @param call what the answer names
-     * @param id unique in the cluster, and the same when the call is delivered again to a later incarnation, or is retried
+     * @param id unique, and the same when the call is delivered again to a later incarnation, or is retried
      * @param following as in {@link Told}
      */
-    record Deliver(long call, long object, Value message, int following, long id) implements Event {
-        /** A call that is not a retry. */
-        public Deliver(long call, long object, Value message, int following) {
-            this(call, object, message, following, call);
-        }
-    }
+    record Deliver(long call, long object, Value message, int following, UUID id) implements Event {}
 
     /** Nothing refers to this object of the client's any more. */
     record Collected(long object) implements Event {}
@@ -71,13 +67,8 @@ public sealed interface Event {
                 out.number(told.following).flag(told.isThroughOthers);
             }
             case Deliver deliver -> {
-                boolean isRetry = deliver.id != deliver.call;
-                deliver.message.write(
-                        out.tag(isRetry ? 6 : 3).name(deliver.call).name(deliver.object));
-                out.number(deliver.following);
-                if (isRetry) {
-                    out.name(deliver.id);
-                }
+                deliver.message.write(out.tag(3).name(deliver.call).name(deliver.object));
+                out.number(deliver.following).id(deliver.id);
             }
             case Collected(long object) -> out.tag(4).name(object);
             case Refused refused -> refused.failure.write(out.tag(5).number(refused.request));
@@ -90,10 +81,9 @@ public sealed interface Event {
             case 0 -> new Lease(in.number(), in.count());
             case 1 -> new Published(in.text(), in.name());
             case 2 -> new Told(in.name(), Outcome.read(in), in.count(), in.flag());
-            case 3 -> new Deliver(in.name(), in.name(), Value.read(in), in.count());
+            case 3 -> new Deliver(in.name(), in.name(), Value.read(in), in.count(), in.id());
             case 4 -> new Collected(in.name());
             case 5 -> new Refused(in.number(), Outcome.readFailure(in));
-            case 6 -> new Deliver(in.name(), in.name(), Value.read(in), in.count(), in.name());
             default -> throw Decoder.unknown("event", tag);
         };
     }
