@@ -1,5 +1,7 @@
 package dev.vatline.simulator.saved;
 
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.Restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -71,15 +73,23 @@ final class SavedCluster implements AutoCloseable {
     private boolean loadsPrograms = true;
 
     private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now) {
+        this(layout, names, folders, now, null);
+    }
+
+    /** Spread nodes are named after their regions. */
+    private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now, Restore backup) {
         random = new SplittableRandom(now.toEpochMilli());
-        network = new SimulatedNetwork(timeline, random.split(), new Delays(DELAY, DELAY, 2), Node::isDatagram);
+        network = new SimulatedNetwork(timeline, random.split(), new Delays(DELAY, Duration.ofMillis(20), 2), Node::isDatagram);
         process = new SimulatedProcess(timeline, now.toEpochMilli());
         List<Founder> founders = names.stream()
-                .map(name -> new Founder(name, REGION, Host.addressOf(name + ".invalid")))
+                .map(name -> new Founder(name, layout.placement() == Placement.SPREAD ? name : REGION, Host.addressOf(name + ".invalid")))
                 .toList();
         addresses = founders.stream().map(Founder::address).toList();
-        Charter founding = Founding.charter("saved", layout, Tokens.digest(NO_SECRET), founders);
+        Charter founding = Founding.charter("saved", layout, Tokens.digest(NO_SECRET), founders, backup == null ? null : backup.manifest().origin());
         for (int number = 0; number < founders.size(); number++) {
+            if (backup != null) {
+                restore(backup, founding, names.get(number), folders.get(number));
+            }
             start(founding, founders.get(number), folders.get(number));
         }
     }
@@ -98,6 +108,25 @@ final class SavedCluster implements AutoCloseable {
         List<String> names = List.of("east-0", "east-1", "east-2");
         List<Path> folders = names.stream().map(data::resolve).toList();
         return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now);
+    }
+
+    /**
+     * A node with two kernels in each of three regions, and replicas in all of them.
+     *
+     * @param backup what to fill the folders from first, or null
+     */
+    static SavedCluster spread(Path data, Instant now, Restore backup) {
+        List<String> names = List.of(REGION, "west", "south");
+        List<Path> folders = names.stream().map(data::resolve).toList();
+        return new SavedCluster(new Layout(3, Placement.SPREAD, 2), names, folders, now, backup);
+    }
+
+    void backUp(Path folder, Instant now) {
+        Backup.take(operator(), this::await, folder, random.nextLong(), now, (_, _, _) -> {});
+    }
+
+    void run(Duration time) {
+        timeline.runUntil(timeline.nowNanos() + time.toNanos());
     }
 
     Client client(UnaryOperator<ClientOptions> change) {
@@ -133,7 +162,7 @@ final class SavedCluster implements AutoCloseable {
     }
 
     void settle() {
-        timeline.runUntil(timeline.nowNanos() + SETTLING.toNanos());
+        run(SETTLING);
     }
 
     void skip(Duration time) {
@@ -169,6 +198,13 @@ final class SavedCluster implements AutoCloseable {
             running.loop().execute(() -> running.node().stop(() -> stopped.complete(null)));
             runUntil(stopped::isDone);
             running.folder().close();
+        }
+    }
+
+    private void restore(Restore backup, Charter founding, String node, Path data) {
+        backup.check(backup.kernelsOf(founding, node), _ -> {});
+        try (DataFolder folder = DataFolder.open(data, founding.identity(), node)) {
+            backup.fill(folder.storage(), founding, node, random.nextLong(), _ -> {});
         }
     }
 

@@ -1,0 +1,128 @@
+package dev.vatline.simulator.saved;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.time.Instant;
+import java.io.IOException;
+import dev.vatline.kernel.stream.FrameScan;
+import dev.vatline.kernel.store.Space;
+import java.util.ArrayList;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.node.drive.KernelDriver;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.values.directory.Move;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.client.Client;
+import dev.vatline.api.Blueprint;
+
+/**
+ * The third release left parcels on their way through three regions: in batches that ran ahead, behind a parked turn, and in vats
+ * that were moving. It also took a backup meanwhile.
+ */
+class SavedSpreadTest {
+    private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
+    private static final Instant DUE = WRITTEN.plus(Duration.ofHours(1));
+    private static final Instant READ = DUE.plus(Duration.ofHours(1));
+    private static final List<Integer> KERNELS = List.of(0, 1, 0, 2, 3, 4, 5, 1);
+    private static final int PARCELS = 100;
+
+    @Test
+    void finishesTheWorkInTheSavedFolders(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-spread", data);
+        finishWork(data);
+    }
+
+    @Test
+    void finishesTheWorkInTheSavedBackup(@TempDir Path data) {
+        restoreAndFinish(SavedFolders.HOME.resolve("format-3-backup"), data);
+    }
+
+    @Test
+    void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
+        leaveWork(data.resolve("nodes"), data.resolve("backup"), Duration.ZERO);
+        finishWork(data.resolve("nodes"));
+        restoreAndFinish(data.resolve("backup"), data.resolve("restored"));
+    }
+
+    /** @param moving how long the vats move, at least, before the nodes stop */
+    static void leaveWork(Path data, Path backup, Duration moving) {
+        try (var cluster = SavedCluster.spread(data, WRITTEN, null)) {
+            cluster.settle();
+            cluster.settle();
+            Client client = cluster.client(options -> options.named("parcels").onKernel(0));
+            List<Courier> line = new ArrayList<>();
+            for (int kernel : KERNELS) {
+                Courier next = client.await(client.create("depot-" + line.size(), Courier.class, Blueprint.of(Depot.class).onKernel(kernel)));
+                next.remindAt(DUE);
+                if (!line.isEmpty()) {
+                    client.await(line.getLast().handTo(next));
+                }
+                line.add(next);
+            }
+            line.getLast().openAt(DUE);
+            line.getFirst().dispatch(PARCELS);
+            cluster.run(Duration.ofMillis(200));
+            cluster.backUp(backup, WRITTEN);
+            cluster.settle();
+            line.get(5).openAt(DUE);
+            line.getFirst().dispatch(PARCELS);
+            for (int number = 0; number < line.size(); number++) {
+                client.frontDesk().move(Move.to("depot-" + number, (KERNELS.get(number) + 3) % 6, Move.Authority.FORCED));
+                cluster.run(Duration.ofMillis(30));
+            }
+            cluster.run(moving);
+            if (moving.isZero()) {
+                cluster.runUntil(() -> cluster.drivers().anyMatch(SavedSpreadTest::hasUndecidedBatches)
+                        && cluster.drivers().anyMatch(driver -> isSending(driver, MoveFrame.Copied.class))
+                        && cluster.drivers().anyMatch(driver -> isSending(driver, MoveFrame.Cut.class)));
+            }
+            assertThat(cluster.total(Census::parkedTurns)).isPositive();
+        }
+    }
+
+    static void finishWork(Path data) {
+        finish(SavedCluster.spread(data, READ, null), 2);
+    }
+
+    static void restoreAndFinish(Path backup, Path data) {
+        finish(SavedCluster.spread(data, READ, Restore.open(backup)), 1);
+    }
+
+    private static void finish(SavedCluster cluster, int dispatches) {
+        List<Integer> parcels = IntStream.range(0, dispatches * PARCELS).mapToObj(number -> number % PARCELS).toList();
+        try (cluster;
+                Client client = cluster.client(options -> options.named("parcels").onKernel(0))) {
+            cluster.skip(Duration.ZERO);
+            for (int number = 0; number < KERNELS.size(); number++) {
+                Courier courier = client.lookup("depot-" + number, Courier.class);
+                boolean wasParked = number == KERNELS.size() - 1 || (number == 5 && dispatches == 2);
+                assertThat(client.await(courier.carried())).isEqualTo(parcels);
+                assertThat(client.await(courier.notes()))
+                        .containsExactlyInAnyOrderElementsOf(wasParked ? List.of("opened", "reminded") : List.of("reminded"));
+                assertThat(client.await(courier.labels())).containsExactly(List.of("fragile"), List.of("fragile"));
+            }
+            assertThat(client.await(client.lookup("depot-0", Courier.class).receipts())).containsExactlyInAnyOrderElementsOf(parcels);
+            cluster.settle();
+            assertThat(cluster.spacesInUse()).doesNotContain(Space.LEAVING_VATS, Space.ARRIVING_VATS, Space.OUTBOXES, Space.PLACES);
+            assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
+        }
+    }
+
+    private static boolean hasUndecidedBatches(KernelDriver driver) {
+        return !driver.rows().keys(new byte[] {(byte) 0xFE, 1}, new byte[] {(byte) 0xFE, 2}, 1).isEmpty();
+    }
+
+    private static boolean isSending(KernelDriver driver, Class<? extends MoveFrame> kind) {
+        byte code = Space.OUTBOXES.code();
+        return driver.rows().scan(new byte[] {code}, new byte[] {(byte) (code + 1)}, Integer.MAX_VALUE, false).stream()
+                .flatMap(row -> new FrameScan(driver.id()).bundle(Key.of(row.key()), row.value()).stream())
+                .anyMatch(envelope -> kind.isInstance(envelope.frame()));
+    }
+}
