@@ -212,7 +212,6 @@ final class Machine implements Kernel {
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
-        hosting.seal();
         alarms.leaps.seal();
         store.flush();
         lazySealMillis = NEVER;
@@ -477,7 +476,7 @@ final class Machine implements Kernel {
     }
 
     private void noteLazyChanges() {
-        if (hasStarted && lazySealMillis == NEVER && (store.hasChanges() || !store.savedSizes.isComplete())) {
+        if (hasStarted && lazySealMillis == NEVER && store.hasChanges()) {
             lazySealMillis = steadyMillis + settings.lazyMillis();
         }
     }

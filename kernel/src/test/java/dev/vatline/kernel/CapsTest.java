@@ -7,12 +7,8 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
-import dev.vatline.kernel.order.RowHistory;
 import dev.vatline.kernel.rig.Caller;
-import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -22,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pacing and cuts, with caps of a few messages. Each message counts as 1,000 bytes. */
@@ -156,35 +151,9 @@ class CapsTest {
         assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 12_000})
-    void aReferenceToItselfInARowOfAnEarlierBuildStaysBrokenToo(int rowsBefore) {
-        long object = refuseASendToItself("row", made -> {
-            putOtherRows(made, rowsBefore);
-            noteRowsAsAnEarlierBuildDid(made, RowHistory.MENTIONING_OWNER);
-        });
-        for (int attempt = 0; attempt < 3; attempt++) {
-            assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
-            script.rig.clock.runFor(60_000);
-        }
-        client.tell(object, "renew");
-        script.settle();
-        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 5, 0", "true, 12000, 1", "false, 12000, 0"})
-    void anObjectWhoseRowsMentionOnlyOthersIsWholeOnceThatIsKnown(boolean isOld, int rows, int refusals) {
-        long object = refuseASendToItself("forget", made -> {
-            putOtherRows(made, rows);
-            if (isOld) {
-                noteRowsAsAnEarlierBuildDid(made, RowHistory.MENTIONING_OTHERS);
-            }
-        });
-        for (int attempt = 0; attempt < refusals; attempt++) {
-            assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
-            script.rig.clock.runFor(60_000);
-        }
+    @Test
+    void anObjectWhoseRowsMentionOnlyOthersIsWhole() {
+        long object = refuseASendToItself("forget", made -> putOtherRows(made, 12_000));
         assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 
@@ -196,19 +165,6 @@ class CapsTest {
             }
         });
         client.ask(object, "others", sink);
-    }
-
-    @SuppressWarnings("EnumOrdinal") // It is stored by position, at the row's end.
-    private void noteRowsAsAnEarlierBuildDid(long object, RowHistory noted) {
-        script.settle();
-        Machine machine = script.rig.machines.get(1);
-        machine.crash(100);
-        byte[] key = Key.toBytes(Space.EXPORTS, object, 0);
-        byte[] export = machine.rows.get(key).clone();
-        assertThat(export).endsWith(noted.ordinal());
-        export[export.length - 1] = (byte) RowHistory.MENTIONING.ordinal();
-        machine.rows.put(key, export);
-        script.settle();
     }
 
     private long refuseASendToItself(String first) {

@@ -125,13 +125,6 @@ class FormatsTest {
     }
 
     @Test
-    void aCutThatWasSavedWithNoVersionIsRead() {
-        byte[] saved = new Encoder().tag(10).name(VAT).number(10).number(0).finish();
-
-        assertThat(Decoder.whole(saved, MoveFrame::readFields)).isEqualTo(new MoveFrame.Cut(VAT, 10, List.of(), ""));
-    }
-
-    @Test
     void aWatcherThatWasSavedWithOneFlagIsRead() {
         for (boolean ran : List.of(false, true)) {
             Encoder saved = new Encoder().number(7).name(VAT).name(TICKET).name(POSITION);

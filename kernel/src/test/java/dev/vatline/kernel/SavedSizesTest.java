@@ -5,14 +5,11 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
@@ -58,41 +55,6 @@ class SavedSizesTest {
         assertThat(first.tableRows()).isCloseTo(10_000, withinPercentage(10));
         assertThat(first.bytes()).isCloseTo(10_000L * ROW.sizeBytes(), withinPercentage(10));
         assertThat(sizes()).isEqualTo(first);
-    }
-
-    @Test
-    void rowsFromBeforeTheCountersAreCountedWhileTheyChangeAndThroughCrashes() {
-        script.on(
-                "keep",
-                play -> IntStream.range(0, 300)
-                        .forEach(key -> play.act(new Act.Put(ann, key(key), value("", play.makeObject())))));
-        script.client.ask(ann, "keep");
-        put(300, 2_000, ROW);
-        SavedSizes.Totals expected = sizes();
-        forgetCounters();
-
-        for (int round = 0; round < 4; round++) {
-            put(300, 2_000, null);
-            machine.crash(10);
-            put(300, 2_000, ROW);
-        }
-        script.rig.clock.runFor(10_000);
-
-        assertThat(sizes()).isEqualTo(expected);
-    }
-
-    /** Leaves the rows as the first release would have. */
-    private void forgetCounters() {
-        machine.crash(10);
-        Space.SAVED_SIZES.forEach(
-                machine.rows, (key, _) -> machine.rows.delete(Key.toBytes(Space.SAVED_SIZES, key.major(), 0)));
-        byte[] headerKey = {Space.HEADER.code()};
-        Decoder header = new Decoder(machine.rows.get(headerKey));
-        Encoder shorter = new Encoder();
-        IntStream.range(0, 5).forEach(_ -> shorter.number(header.number()));
-        shorter.list(
-                header.list(Decoder::number).subList(0, Space.SAVED_SIZES.code()), (size, out) -> out.number(size));
-        machine.rows.put(headerKey, shorter.finish());
     }
 
     private void put(int from, int to, Value row) {

@@ -140,15 +140,13 @@ public final class Window {
         out.number(narrowUntilMillis).number(narrowBytes);
     }
 
-    /** Writes what may end a connection's row. */
+    /** Ends a connection's row with what does not go with a vat that moves. */
     public void writeEnd(Encoder out) {
-        if (creditedMillis != 0) {
-            out.number(creditedMillis);
-        }
+        out.number(creditedMillis);
     }
 
     public void readEnd(Decoder in) {
-        creditedMillis = in.remaining() > 0 ? in.number() : 0;
+        creditedMillis = in.number();
     }
 
     public static Window read(Decoder in) {

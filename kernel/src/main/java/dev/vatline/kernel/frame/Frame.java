@@ -151,7 +151,7 @@ public sealed interface Frame
     static Frame read(int tag, Decoder in) {
         return switch (tag) {
             case 0 -> Call.readFields(in);
-            case MoveFrame.TAG -> MoveFrame.readFields(in);
+            case MoveFrame.TAG -> MoveFrame.readFields(in.tag(), in);
             case 1 -> new Count(in.name(), in.flag() ? -in.amount() : in.amount());
             case 2 -> new Watch(in.name(), in.flag(), Watcher.read(in));
             case 3 -> new Resolved(in.name(), in.name(), Answer.readFields(in));

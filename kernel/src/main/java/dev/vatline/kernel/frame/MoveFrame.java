@@ -183,22 +183,12 @@ public sealed interface MoveFrame extends Frame
         }
     }
 
-    static MoveFrame readFields(Decoder in) {
-        int tag = in.tag();
+    static MoveFrame readFields(int tag, Decoder in) {
         return switch (tag) {
             case 0, 20 -> new Detour(in.name(), in.name(), tag == 20, readInner(in));
             case 1 -> new Queued(in.bytes(), readInner(in));
             default -> readPlain(tag, in);
         };
-    }
-
-    /** Format 2 always has the failure's row, which starts with the vat and the call. */
-    private static Undone readFormerUndone(Decoder in) {
-        long vat = in.name();
-        byte[] row = in.bytes();
-        Decoder start = new Decoder(row);
-        var _ = start.name();
-        return new Undone(vat, start.name(), in.flag() ? row : null);
     }
 
     private static Frame readInner(Decoder in) {
@@ -217,9 +207,7 @@ public sealed interface MoveFrame extends Frame
                 new Signal(in.choice(Step.values()), in.name(), in.name(), in.below(Names.MAX_KERNELS), in.amount());
             case 8 -> new Copied(in.name(), in.list(CopiedRow::read));
             case 9 -> new Answered(in.name(), Answer.readFields(in));
-            // Format 2 may have saved one that has no version.
-            case 10, 13 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read), tag == 13 ? in.text() : "");
-            case 11 -> readFormerUndone(in);
+            case 13 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read), in.text());
             case 21 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
             default -> throw Decoder.unknown("frame of a move", tag);
         };

@@ -52,7 +52,6 @@ public final class GraphScan {
             case OUTBOXES -> targets(frames.bundle(key, row.value()));
             case BLOBS -> targets(frames.blob(key, row.value()));
             case BLOB_PARTS -> targets(frames.blobPart(key, row.value()));
-            case LEAVING_CHUNKS -> targets(frames.chunk(key, row.value()));
             case PARKED -> targets(List.of(frames.parked(in)));
             case INBOXES ->
                 Mail.read(in) instanceof Mail.Delivery(Call call)
@@ -101,7 +100,6 @@ public final class GraphScan {
                     STALLED_STEPS,
                     STALLED_PROMISES,
                     GAPS,
-                    ARRIVED_CHUNKS,
                     BLOB_DRAFTS,
                     SAVED_SIZES,
                     ABANDONED,

@@ -151,11 +151,6 @@ public final class Hosting {
         }
     }
 
-    /** Comes before each flush. */
-    public void seal() {
-        heap.countMore();
-    }
-
     /** The protocol is made before the list, which needs it. */
     private final class LateFailureList implements FailureList {
         @Override

@@ -60,8 +60,7 @@ record VatFacts(
                         vat.notices.length(),
                         meters.of(vat.id, "")));
             }
-            case SAVED_SIZES ->
-                List.of(new Fact.Sizes(key.major(), SavedSizes.describe(in, store.savedSizes.isComplete())));
+            case SAVED_SIZES -> List.of(new Fact.Sizes(key.major(), SavedSizes.describe(in)));
             case LEAVING_VATS -> {
                 MoveOut move = MoveOut.read(in);
                 yield List.of(new Fact.Leaving(move.describe(store.kernel()), !move.canBeGivenUp()));

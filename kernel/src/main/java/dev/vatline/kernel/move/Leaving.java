@@ -162,7 +162,7 @@ public final class Leaving {
 
     /** Takes any step that is due. It may send frames to this kernel. */
     void advance(MoveOut peeked) {
-        if (peeked.phase == Phase.COPYING && peeked.confirmedBytes == peeked.sentBytes) {
+        if (peeked.phase == Phase.COPYING && peeked.confirmedBytes >= peeked.sentBytes) {
             // It may wait long for other moves' pages, and its target owes it nothing.
             times.remove(peeked.vat);
         }

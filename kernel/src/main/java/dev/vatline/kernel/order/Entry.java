@@ -37,6 +37,8 @@ public final class Entry {
         OWED
     }
 
+    private static final Attention[] ATTENTIONS = Attention.values();
+
     final Handle handle;
 
     /** How many saved values, continuations and settled entries of the holder name it. */
@@ -204,13 +206,8 @@ public final class Entry {
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters.write(out, Waiter::write);
-            if (attention != Attention.NONE || isPinned) {
-                out.choice(attention);
-            }
-            if (isPinned) {
-                out.flag(true);
-            }
-        } else if (tailCalls > 0) {
+            out.choice(attention).flag(isPinned);
+        } else {
             out.number(tailCalls);
         }
     }
@@ -236,9 +233,9 @@ public final class Entry {
             entry.mayLoop = in.flag();
             entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
-            entry.attention = in.remaining() > 0 ? in.choice(Attention.values()) : Attention.NONE;
-            entry.isPinned = in.remaining() > 0 && in.flag();
-        } else if (in.remaining() > 0) {
+            entry.attention = in.choice(ATTENTIONS);
+            entry.isPinned = in.flag();
+        } else {
             entry.tailCalls = in.count();
         }
         return entry;

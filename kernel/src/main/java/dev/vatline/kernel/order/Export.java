@@ -50,12 +50,7 @@ public final class Export {
 
     void write(Encoder out) {
         out.name(vat).name(promise).number(count).number(collectedBy).choice(rows);
-        if (isStrandedForOwner || cutForOwner != null) {
-            out.flag(isStrandedForOwner);
-        }
-        if (cutForOwner != null) {
-            cutForOwner.write(out);
-        }
+        out.flag(isStrandedForOwner).optional(cutForOwner, Outcome::write);
     }
 
     static Export read(Decoder in) {
@@ -63,8 +58,8 @@ public final class Export {
         export.count = in.number();
         export.collectedBy = in.number();
         export.rows = in.choice(HISTORIES);
-        export.isStrandedForOwner = in.remaining() > 0 && in.flag();
-        export.cutForOwner = in.remaining() > 0 ? Outcome.readFailure(in) : null;
+        export.isStrandedForOwner = in.flag();
+        export.cutForOwner = in.optional(Outcome::readFailure);
         return export;
     }
 }

@@ -11,7 +11,6 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
@@ -23,9 +22,6 @@ public final class Exports {
     }
 
     public States states = (_, _) -> null;
-
-    /** Looks through some more of the rows that an earlier build saved, and says what is then known of them. */
-    public LongFunction<RowHistory> oldRows = _ -> RowHistory.MENTIONING;
 
     private final Table<Export> exports;
     private final int self;
@@ -73,7 +69,7 @@ public final class Exports {
     /** A host or a session has no record, so the worst is assumed. */
     public RowHistory rowHistory(long name) {
         Export export = exports.peek(name, 0);
-        return export == null ? RowHistory.MENTIONING : export.rows;
+        return export == null ? RowHistory.MENTIONING_OWNER : export.rows;
     }
 
     public void hold(long name, long weight) {
@@ -147,10 +143,6 @@ public final class Exports {
         Export export = exports.peek(object, 0);
         if (export == null || export.vat != vat) {
             return;
-        }
-        if (export.rows == RowHistory.MENTIONING) {
-            export = Objects.requireNonNull(exports.edit(object, 0));
-            export.rows = oldRows.apply(object);
         }
         if (!export.rows.mayMentionOwner() && !mentions(states.of(vat, object), object)) {
             return;

@@ -51,9 +51,7 @@ public final class Homes {
 
         void write(Encoder out) {
             out.number(kernel).name(cut).number(objects).flag(isSettled).number(earliestMillis);
-            if (!version.isEmpty()) {
-                out.text(version);
-            }
+            out.text(version);
         }
 
         static Whereabouts read(Decoder in) {
@@ -62,7 +60,7 @@ public final class Homes {
             row.objects = in.number();
             row.isSettled = in.flag();
             row.earliestMillis = in.number();
-            row.version = in.remaining() > 0 ? in.text() : "";
+            row.version = in.text();
             return row;
         }
     }

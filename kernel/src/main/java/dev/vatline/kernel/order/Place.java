@@ -123,18 +123,12 @@ final class Place {
                 .number(heldBytes)
                 .number(convoy)
                 .optional(halt, Halt::write);
-        boolean writesLosses = losses > 0 || wasSearched;
-        if (cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || writesLosses) {
-            out.name(cancelledTicket).number(tailCalls);
-        }
-        if (forwarders > 0 || writesLosses) {
-            out.number(forwarders);
-        }
-        if (writesLosses) {
-            out.number(losses);
-        }
-        if (wasSearched) {
-            out.flag(true);
+        boolean hasRareFields =
+                cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0 || wasSearched;
+        out.flag(hasRareFields);
+        if (hasRareFields) {
+            out.name(cancelledTicket).number(tailCalls).number(forwarders);
+            out.number(losses).flag(wasSearched);
         }
     }
 
@@ -153,13 +147,13 @@ final class Place {
         place.heldBytes = in.number();
         place.convoy = in.count();
         place.halt = in.optional(Halt::read);
-        if (in.remaining() > 0) {
+        if (in.flag()) {
             place.cancelledTicket = in.name();
             place.tailCalls = in.count();
+            place.forwarders = in.amount();
+            place.losses = in.count();
+            place.wasSearched = in.flag();
         }
-        place.forwarders = in.remaining() > 0 ? in.amount() : 0;
-        place.losses = in.remaining() > 0 ? in.count() : 0;
-        place.wasSearched = in.remaining() > 0 && in.flag();
         return place;
     }
 }

@@ -15,8 +15,6 @@ public enum RowHistory {
     GROWING,
     /** Some have been removed. The store should now know which rows are new, so that a short life leaves no trace. */
     CHANGING,
-    /** One has mentioned a name, and an earlier build did not note whether it was the object's own. */
-    MENTIONING,
     /** One has mentioned the object itself, which no c-list counts. */
     MENTIONING_OWNER,
     /** One has mentioned another name. A change must now release what the old row mentioned. */
@@ -34,7 +32,7 @@ public enum RowHistory {
     }
 
     boolean mayMentionOwner() {
-        return this == MENTIONING || this == MENTIONING_OWNER;
+        return this == MENTIONING_OWNER;
     }
 
     /** Whether a row must be fetched before {@code row} replaces it, or before it is removed if that is null. */

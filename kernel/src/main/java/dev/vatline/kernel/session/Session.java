@@ -120,9 +120,7 @@ public final class Session {
                 .name(lastDelivered)
                 .number(deliveredCalls);
         out.number(deliveredBytes).flag(wasConnected).number(alarmMillis).number(keptNames);
-        if (maker != Names.maker(id) || hasClaims) {
-            out.number(maker);
-        }
+        out.number(maker).flag(hasClaims);
         if (hasClaims) {
             out.number(unclaimedObjects)
                     .number(passedOverCalls)
@@ -151,14 +149,14 @@ public final class Session {
         session.wasConnected = in.flag();
         session.alarmMillis = in.number();
         session.keptNames = in.number();
-        session.maker = in.remaining() > 0 ? in.count() : session.maker;
-        session.hasClaims = in.remaining() > 0;
+        session.maker = in.count();
+        session.hasClaims = in.flag();
         if (session.hasClaims) {
             session.unclaimedObjects = in.number();
             session.passedOverCalls = in.number();
             session.goBackFrom = in.name();
-            session.lastGivenEarlier = in.remaining() > 0 ? in.name() : Names.NONE;
-            session.openedMillis = in.remaining() > 0 ? in.number() : 0;
+            session.lastGivenEarlier = in.name();
+            session.openedMillis = in.number();
         }
         return session;
     }

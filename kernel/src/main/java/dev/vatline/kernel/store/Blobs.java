@@ -64,16 +64,15 @@ final class Blobs {
         }
     }
 
-    /** How many rows mention a blob. The size is absent from the rows of format 2 and before. */
+    /** How many rows mention a blob. */
     private record Count(long mentions, int sizeBytes) {
-        static final int UNKNOWN = -1;
 
         byte[] encode() {
             return new Encoder(16).number(mentions).number(sizeBytes).finish();
         }
 
         static Count read(Decoder in) {
-            return new Count(in.number(), in.remaining() > 0 ? in.count() : UNKNOWN);
+            return new Count(in.number(), in.count());
         }
     }
 
@@ -244,9 +243,7 @@ final class Blobs {
     }
 
     private LargeArray loadLater(long number) {
-        int sizeBytes = count(number).sizeBytes;
-        return noted(
-                new SingleBlob(this, number, sizeBytes == Count.UNKNOWN ? read(number).length : sizeBytes, partBytes));
+        return noted(new SingleBlob(this, number, count(number).sizeBytes, partBytes));
     }
 
     private <B extends Blob> B noted(B blob) {

@@ -102,10 +102,6 @@ public enum Space {
     STALLED_PROMISES(43),
     /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
     GAPS(44),
-    /** (peer and first sequence number, index): a part of a large bundle in {@link #OUTBOXES}. Only format 2 wrote these. */
-    LEAVING_CHUNKS(45),
-    /** (first position, index): a part of a bundle that had not all arrived. Only format 2 wrote these. */
-    ARRIVED_CHUNKS(46),
     /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
     SAVED_SIZES(47),
     /** (kernel, 0): an abandoned kernel, and whether frames still wait for its lost ones. */

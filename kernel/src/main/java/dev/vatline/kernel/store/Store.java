@@ -66,9 +66,6 @@ public final class Store {
             readHeader(new Decoder(header));
         }
         savedSizes = new SavedSizes(this);
-        if (header != null) {
-            savedSizes.resume(sizes[Space.VATS.code()] > 1);
-        }
     }
 
     /** Whether it has never been flushed. */

@@ -184,12 +184,6 @@ public final class Table<V> {
         return keys(new Key(0, 0), new Key(Long.MAX_VALUE, Long.MAX_VALUE), Integer.MAX_VALUE);
     }
 
-    /** The size of a row that is known to be stored, as it was last written. */
-    int storedBytes(Key key) {
-        Slot<V> slot = cache.get(key.major(), key.minor());
-        return Objects.requireNonNull(slot != null ? slot : load(key.major(), key.minor())).sizeBytes;
-    }
-
     Space space() {
         return space;
     }
@@ -323,7 +317,7 @@ public final class Table<V> {
         }
         if (isCounted) {
             int rows = (value == null ? 0 : 1) - (slot.isStored ? 1 : 0);
-            store.savedSizes.tableRowChanged(space, slot.major, slot.minor, rows, (long) slot.sizeBytes - bytesBefore);
+            store.savedSizes.tableRowChanged(space, slot.major, rows, (long) slot.sizeBytes - bytesBefore);
         }
         slot.isStored = value != null;
     }

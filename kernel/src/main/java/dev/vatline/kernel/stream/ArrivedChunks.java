@@ -3,7 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Limits;
 import dev.vatline.kernel.store.ArrivedParts;
-import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,14 +55,6 @@ final class ArrivedChunks {
             Objects.requireNonNull(bundles.remove(Position.of(peer, last.firstSequence())))
                     .clear();
         }
-    }
-
-    /** Format 2 kept them in rows. Their bundles were not acknowledged, so they are sent again. */
-    void discardStored() {
-        byte space = Space.ARRIVED_CHUNKS.code();
-        store.rows()
-                .keys(new byte[] {space}, new byte[] {(byte) (space + 1)}, Integer.MAX_VALUE)
-                .forEach(key -> store.rowsToChange().delete(key));
     }
 
     void removeAll(int peer) {

@@ -4,13 +4,10 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.Part;
-import dev.vatline.base.Rows;
 import dev.vatline.kernel.flow.Costs;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive frames of one link, encoded once. They are stored and acknowledged together, and travel as one {@link
@@ -59,40 +56,11 @@ record Bundle(long firstSequence, int frames, byte[] inline, List<LargeArray> ar
         long firstSequence = in.amount();
         int frames = in.count();
         byte[] inline = in.bytes();
-        return new Bundle(firstSequence, frames, inline, inline.length > 0 ? List.of() : readArrays(in));
-    }
-
-    /** Null unless format 2 stored it in chunks. */
-    @Nullable
-    LeavingChunks formerChunks() {
-        return !arrays.isEmpty() && arrays.getFirst() instanceof LeavingChunks chunks ? chunks : null;
-    }
-
-    /** One that has been read, told where it is stored. Its bytes can then be read whatever its format. */
-    Bundle in(Rows rows, int peer) {
-        LeavingChunks chunks = formerChunks();
-        return chunks == null
-                ? this
-                : new Bundle(
-                        firstSequence,
-                        frames,
-                        inline,
-                        List.of(new LeavingChunks(
-                                rows, Position.of(peer, firstSequence), chunks.sizeBytes(), chunks.partBytes())));
-    }
-
-    /** In place of a list, format 2 has the bundle's size and its chunks' size. */
-    private static List<LargeArray> readArrays(Decoder in) {
-        int count = in.count();
-        LargeArray first = in.large();
-        if (first == null) {
-            return List.of(new LeavingChunks(null, Position.NONE, count, in.count()));
-        }
-        List<LargeArray> arrays = new ArrayList<>(List.of(first));
-        while (arrays.size() < count) {
-            arrays.add(Objects.requireNonNull(in.large()));
-        }
-        return arrays;
+        return new Bundle(
+                firstSequence,
+                frames,
+                inline,
+                inline.length > 0 ? List.of() : in.list(from -> Objects.requireNonNull(from.large())));
     }
 
     private long bytesFrom(int chunk) {

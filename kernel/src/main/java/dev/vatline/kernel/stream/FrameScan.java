@@ -41,9 +41,7 @@ public final class FrameScan {
             blobs.add(blob);
             return new byte[1];
         }));
-        if (bundle.formerChunks() != null) {
-            blobs.add(-Position.of((int) key.major(), bundle.firstSequence()));
-        } else if (!bundle.arrays().isEmpty()) {
+        if (!bundle.arrays().isEmpty()) {
             blobs.add(((UnreadBlob) bundle.arrays().getLast()).number());
         }
         if (blobs.isEmpty()) {
@@ -76,11 +74,6 @@ public final class FrameScan {
         byte[] frames = new byte[whole.capacity()];
         whole.get(0, frames);
         return blob(key, frames);
-    }
-
-    /** A row of {@link LeavingChunks}. It is taken as part of a blob with a negative number. */
-    public List<Envelope> chunk(Key key, byte[] bytes) {
-        return blobPart(new Key(-key.major(), key.minor()), bytes);
     }
 
     /** Whether every bundle has been opened. */

@@ -73,9 +73,7 @@ public final class Gate {
         void write(Encoder out) {
             envelope.write(out.name(envelope.position()));
             out.name(next).name(obstacle.subject()).flag(obstacle.isSeam()).number(obstacle.sinceMillis());
-            if (relayedObject != Names.NONE) {
-                out.name(relayedObject);
-            }
+            out.name(relayedObject);
         }
 
         static Parked read(int kernel, Decoder in) {
@@ -83,7 +81,7 @@ public final class Gate {
                     Envelope.read(kernel, in.name(), in),
                     in.name(),
                     new Fact.Obstacle(in.name(), in.flag(), in.number()),
-                    in.remaining() > 0 ? in.name() : Names.NONE);
+                    in.name());
         }
     }
 

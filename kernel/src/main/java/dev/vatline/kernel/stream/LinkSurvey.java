@@ -50,7 +50,7 @@ public final class LinkSurvey {
         Space.OUTBOXES.forEach(rows, (key, in) -> {
             int peer = (int) key.major();
             if (!gone.containsKey(peer)) {
-                unacknowledged.addAll(Bundle.read(in).in(rows, peer).open(kernel, peer));
+                unacknowledged.addAll(Bundle.read(in).open(kernel, peer));
             }
         });
     }

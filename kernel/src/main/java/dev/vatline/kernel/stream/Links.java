@@ -88,7 +88,6 @@ public final class Links {
 
     /** Picks up where the last leader stopped. */
     public void resume() {
-        arrivedChunks.discardStored();
         List<Key> peers = marks.allKeys();
         // The allowance depends on how many there are.
         peers.forEach(key -> link((int) key.major()));
@@ -413,7 +412,7 @@ public final class Links {
     }
 
     List<Envelope> open(int receiver, Bundle bundle) {
-        return bundle.in(store.rows(), receiver).open(self, receiver);
+        return bundle.open(self, receiver);
     }
 
     /** How long frames to a kernel have waited with no acknowledgment of any. */

@@ -33,20 +33,12 @@ final class Outbox {
 
         void write(Encoder out) {
             out.number(sent).number(acknowledged).number(passed).number(backlogBytes);
-            if (doubts > 0 || passedStamp != Fork.NONE) {
-                out.number(doubts).list(forks, Fork::write).number(passedStamp);
-            }
+            out.number(doubts).list(forks, Fork::write).number(passedStamp);
         }
 
         static Marks read(Decoder in) {
-            long sent = in.number();
-            long acknowledged = in.number();
-            long passed = in.number();
-            long backlogBytes = in.number();
-            return in.remaining() == 0
-                    ? new Marks(sent, acknowledged, passed, backlogBytes, 0, List.of(), Fork.NONE)
-                    : new Marks(
-                            sent, acknowledged, passed, backlogBytes, in.number(), in.list(Fork::read), in.number());
+            return new Marks(
+                    in.number(), in.number(), in.number(), in.number(), in.number(), in.list(Fork::read), in.number());
         }
     }
 
@@ -185,12 +177,7 @@ final class Outbox {
     /** Forgets the bundles that the peer has committed. */
     void acknowledge(long received, long passedThere) {
         while (acknowledged < received && bundle(acknowledged + 1).lastSequence() <= received) {
-            Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1))
-                    .in(store.rows(), peer);
-            LeavingChunks chunks = bundle.formerChunks();
-            if (chunks != null) {
-                chunks.delete(store.rowsToChange());
-            }
+            Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1));
             unsent.skip(bundle);
             acknowledged = bundle.lastSequence();
             backlogBytes -= bundle.sizeBytes();
@@ -207,7 +194,7 @@ final class Outbox {
     }
 
     private Bundle bundle(long firstSequence) {
-        return Objects.requireNonNull(bundles.peek(peer, firstSequence)).in(store.rows(), peer);
+        return Objects.requireNonNull(bundles.peek(peer, firstSequence));
     }
 
     /** Empties {@code arrays}, which are those that the frames mention. */

@@ -27,9 +27,10 @@ record Packet(
         List<Fork> forks,
         List<Chunk> chunks,
         @Nullable StuckFrames stuck) {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int ASKS = 1;
     private static final int HAS_FORKS = 2;
+    private static final int HAS_STUCK = 4;
 
     /**
      * What a kernel has committed of the link into it.
@@ -61,7 +62,7 @@ record Packet(
                 .number(number)
                 .number(wantedBytes)
                 .number(acknowledged)
-                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0)));
+                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0) | (stuck != null ? HAS_STUCK : 0)));
         if (hasForks) {
             out.number(passedStamp).list(forks, Fork::write);
         }
@@ -81,7 +82,7 @@ record Packet(
             long number = in.amount();
             long wantedBytes = in.amount();
             long acknowledged = in.amount();
-            int flags = in.below(2 * HAS_FORKS);
+            int flags = in.below(2 * HAS_STUCK);
             boolean hasForks = (flags & HAS_FORKS) != 0;
             return new Packet(
                     number,
@@ -92,7 +93,7 @@ record Packet(
                     hasForks ? in.amount() : Fork.NONE,
                     hasForks ? in.list(Fork::read) : List.of(),
                     in.list(Chunk::read),
-                    in.remaining() > 0 ? StuckFrames.read(in) : null);
+                    (flags & HAS_STUCK) != 0 ? StuckFrames.read(in) : null);
         });
     }
 }

@@ -28,7 +28,7 @@ public final class Seams {
         boolean expectsSplice;
         boolean hasSpliced;
 
-        /** The first release did not store this. */
+        /** Its old path's target, if that is known. */
         long object = Names.NONE;
 
         /** Whether it was closed with some of the old path's calls lost. */
@@ -41,9 +41,7 @@ public final class Seams {
                     .flag(expectsSplice)
                     .flag(hasSpliced)
                     .name(object);
-            if (isSevered) {
-                out.flag(true);
-            }
+            out.flag(isSevered);
         }
 
         static Seam read(Decoder in) {
@@ -53,8 +51,8 @@ public final class Seams {
             seam.isClosed = in.flag();
             seam.expectsSplice = in.flag();
             seam.hasSpliced = in.flag();
-            seam.object = in.remaining() > 0 ? in.name() : Names.NONE;
-            seam.isSevered = in.remaining() > 0 && in.flag();
+            seam.object = in.name();
+            seam.isSevered = in.flag();
             return seam;
         }
     }

@@ -77,6 +77,7 @@ final class StuckFrames {
     void write(Encoder out) {
         out.number(passed).number(through - passed);
         out.list(byTarget.entrySet(), (it, to) -> write(it.getValue(), to.name(it.getKey())));
+        out.flag(others != null);
         if (others != null) {
             others.targets.write(out);
             write(others.stretch, out);
@@ -89,7 +90,7 @@ final class StuckFrames {
         for (int targets = in.below(MOST_TARGETS + 1); targets > 0; targets--) {
             stuck.byTarget.put(in.name(), stuck.readStretch(in));
         }
-        if (in.remaining() > 0) {
+        if (in.flag()) {
             stuck.others = new Others(TargetFilter.read(in), stuck.readStretch(in));
         }
         return stuck;

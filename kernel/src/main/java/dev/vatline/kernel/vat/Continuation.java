@@ -82,7 +82,7 @@ public final class Continuation {
         return chain == null ? null : chain.rest();
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         (chain == null ? message : Value.EMPTY).write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
         out.optional(trace, Trace::write)
@@ -90,11 +90,9 @@ public final class Continuation {
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
+        out.optional(chain, Steps::write);
         if (chain != null) {
-            chain.write(out);
-        }
-        if (callId != null) {
-            out.id(callId);
+            out.optional(callId, (id, to) -> to.id(id));
         }
     }
 
@@ -104,10 +102,10 @@ public final class Continuation {
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();
-        if (in.remaining() > 0) {
+        if (in.flag()) {
             continuation.chain = Steps.read(in);
             continuation.message = continuation.chain.first().value();
-            continuation.callId = in.remaining() > 0 ? in.id() : null;
+            continuation.callId = in.optional(Decoder::id);
         }
         return continuation;
     }

@@ -36,21 +36,13 @@ public final class Failures {
         void write(Encoder out) {
             out.name(vat).name(failure.id()).number(failure.timeMillis());
             failure.failure().write(out.text(failure.vatName()).name(failure.object()));
-            if (failure.times() > 1) {
-                out.number(failure.times());
-            }
+            out.number(failure.times());
         }
 
         public static Row read(Decoder in) {
             return new Row(
                     in.name(),
-                    new Unobserved(
-                            in.name(),
-                            in.number(),
-                            in.text(),
-                            in.name(),
-                            Outcome.readFailure(in),
-                            in.remaining() > 0 ? in.number() : 1));
+                    new Unobserved(in.name(), in.number(), in.text(), in.name(), Outcome.readFailure(in), in.number()));
         }
     }
 

@@ -5,7 +5,6 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
-import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -46,7 +45,6 @@ public final class Heap {
         this.exports = exports;
         states = store.table(Space.STATES, Value::write, Value::read);
         exports.states = states::peek;
-        exports.oldRows = new OwnerSearch(store, this)::proceed;
     }
 
     @Nullable
@@ -127,14 +125,6 @@ public final class Heap {
             recent.put(whole, null);
             store.rowsToChange().delete(whole);
         }
-    }
-
-    /** Counts a few more of the rows that were saved before there were counters, if any are left. */
-    public void countMore() {
-        store.savedSizes.countMore(owner -> {
-            Export export = exports.find(owner);
-            return export == null ? owner : export.vat();
-        });
     }
 
     /** Stores or deletes a row of a vat that does not run here. What it mentions has been counted where it does. */

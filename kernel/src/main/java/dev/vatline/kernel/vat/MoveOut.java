@@ -86,9 +86,7 @@ public final class MoveOut {
                 out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
         out.flag(isRecorded).names(unpassed).names(objects);
-        if (isSendingHeads) {
-            out.flag(true);
-        }
+        out.flag(isSendingHeads);
     }
 
     public static MoveOut read(Decoder in) {
@@ -101,8 +99,8 @@ public final class MoveOut {
         move.walkedBytes = in.number();
         move.isRecorded = in.flag();
         move.unpassed = in.names();
-        move.objects = in.remaining() > 0 ? in.names() : move.objects;
-        move.isSendingHeads = in.remaining() > 0 && in.flag();
+        move.objects = in.names();
+        move.isSendingHeads = in.flag();
         return move;
     }
 }

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
 public final class Vat {
-    /** No flag has this value. */
-    private static final int HAS_SEAL = 2;
 
     public final long id;
     public final String name;
@@ -49,9 +47,7 @@ public final class Vat {
                 .number(answerBytes)
                 .flag(isScheduled)
                 .flag(isEnding);
-        if (timerSeal != null) {
-            timerSeal.write(out.number(0).tag(HAS_SEAL));
-        }
+        out.optional(timerSeal, TimerSeal::write);
     }
 
     public static Vat read(Decoder in) {
@@ -63,13 +59,7 @@ public final class Vat {
         vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();
-        // The first release ended this row with what it guessed of the vat: a number, a flag and more.
-        if (in.remaining() > 0 && in.number() == 0 && in.tag() == HAS_SEAL) {
-            vat.timerSeal = TimerSeal.read(in);
-        }
-        while (in.remaining() > 0) {
-            in.tag();
-        }
+        vat.timerSeal = in.optional(TimerSeal::read);
         return vat;
     }
 }

@@ -84,7 +84,7 @@ public final class VatTally {
         Space.CONTINUATIONS.forEach(rows, (key, _) -> count.accept(key.major(), 2));
         Space.OBJECT_ROWS.forEach(rows, (key, _) -> count.accept(tally.vatOf(key.major(), key.major()), 3));
         Space.SAVED_SIZES.forEach(rows, (key, in) -> {
-            SavedSizes.Totals sizes = SavedSizes.describe(in, true);
+            SavedSizes.Totals sizes = SavedSizes.describe(in);
             long[] found = excess.computeIfAbsent(key.major(), _ -> new long[4]);
             found[0] -= sizes.objects();
             found[1] -= sizes.references();

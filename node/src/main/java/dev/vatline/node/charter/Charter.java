@@ -43,6 +43,9 @@ public record Charter(
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
+    /** The file in which a node keeps its copy. */
+    public static final String FILE = "charter";
+
     /** A stored charter may be in an earlier one, so it is read through its migrations. */
     public static final int FORMAT = 3;
 
@@ -144,6 +147,11 @@ public record Charter(
                 .filter(kernel -> !bound.contains(kernel))
                 .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
                 .toList();
+    }
+
+    /** The key of the keepers' row that holds it. */
+    public static byte[] rowKey() {
+        return new byte[] {0};
     }
 
     /** Every node puts a group on the same loop's number, so that its log's packets need no hand-off. */

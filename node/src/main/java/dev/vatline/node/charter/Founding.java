@@ -1,9 +1,9 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.node.migration.FirstCharterFormat;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -78,13 +78,18 @@ public final class Founding {
         return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restored);
     }
 
-    /** It covers the origin's numbers, so a restored cluster refuses the nodes of the old one and of any other restore. */
+    /**
+     * It covers the origin's numbers, so a restored cluster refuses the nodes of the old one and of any other restore. Data folders
+     * hold it, so the bytes that it digests must never change.
+     */
     private static long fingerprint(Charter of, @Nullable Origin origin) {
-        long backup = origin == null ? 0 : origin.backup() ^ origin.attempt();
-        Charter unsigned = new Charter(
-                backup, of.layout(), of.map(), of.keepers(), of.firstMembers(), of.tokens(), of.restoredKernels());
-        return ByteBuffer.wrap(Tokens.sha256(FirstCharterFormat.encode(unsigned)))
-                .getLong();
+        Encoder out = new Encoder(1024).tag(1).number(origin == null ? 0 : origin.backup() ^ origin.attempt());
+        of.layout().write(out);
+        of.map().write(out);
+        of.keepers().write(out);
+        out.list(of.firstMembers(), (members, to) -> to.list(members, (node, _) -> to.number(node)));
+        out.list(of.tokens(), Token::write).number(of.restoredKernels());
+        return ByteBuffer.wrap(Tokens.sha256(out.finish())).getLong();
     }
 
     private void check() {

@@ -30,14 +30,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The leader of the keepers' group, and so the only author of new charters. None is published before it commits. */
 public final class MapLeader {
     private static final Logger LOG = LoggerFactory.getLogger(MapLeader.class);
-    private static final byte[] ROW = {0};
     private static final long PLAN_NANOS = 500_000_000;
 
     private static final int SUMMONS_PER_PLAN = 8;
@@ -89,12 +87,12 @@ public final class MapLeader {
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
-        byte[] saved = savedCharter(leadership.rows());
+        byte[] saved = leadership.rows().get(Charter.rowKey());
         Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
         if (saved == null) {
             // With the first commit, so that the cluster keeps the charter that it was founded with.
-            leadership.rows().put(ROW, committed.encode());
+            leadership.rows().put(Charter.rowKey(), committed.encode());
             committed.changes().forEach(auditLog::add);
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
@@ -105,16 +103,11 @@ public final class MapLeader {
         loop.execute(() -> outlet.publish(committed));
     }
 
-    /** The charter in the keepers' rows, in whichever format it was stored. */
-    public static byte @Nullable [] savedCharter(Rows rows) {
-        return rows.get(ROW);
-    }
-
     /** The first row of a restored cluster's keepers. The old holders' sessions and keys come back, so their rights must too. */
     public static Rows.Row restoredRow(Charter founding, Charter old) {
         CharterDraft draft = new CharterDraft(founding);
         draft.pastRights = old.holders().rights();
-        return new Rows.Row(ROW, draft.finish().encode());
+        return new Rows.Row(Charter.rowKey(), draft.finish().encode());
     }
 
     public void checkedIn(int node) {
@@ -345,7 +338,7 @@ public final class MapLeader {
 
     private void commit(Charter next, Runnable then) {
         latest = next;
-        leadership.rows().put(ROW, next.encode());
+        leadership.rows().put(Charter.rowKey(), next.encode());
         leadership.commit(() -> {
             outlet.publish(next);
             then.run();

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MapSync implements MapLeader.Outlet {
     private static final Logger LOG = LoggerFactory.getLogger(MapSync.class);
-    public static final String CHARTER_FILE = "charter";
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
 
@@ -106,7 +105,7 @@ public final class MapSync implements MapLeader.Outlet {
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
-        hasFile = storage.load(CHARTER_FILE) != null;
+        hasFile = storage.load(Charter.FILE) != null;
         self.setKnowsTokens(hasFile);
     }
 
@@ -117,7 +116,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     /** The saved charter, or the first one if none is saved or its file is damaged. */
     public static Charter load(Storage storage, Charter founding) {
-        byte[] saved = storage.load(CHARTER_FILE);
+        byte[] saved = storage.load(Charter.FILE);
         return saved == null ? founding : Migrations.readCharter(saved);
     }
 
@@ -390,7 +389,7 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         isSaving = true;
-        loop.offload(() -> storage.save(CHARTER_FILE, charter.encode()), failure -> {
+        loop.offload(() -> storage.save(Charter.FILE, charter.encode()), failure -> {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {

@@ -3,25 +3,12 @@ package dev.vatline.node.migration;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.node.access.Token;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.platform.wire.ClusterMap;
 
 /** The charter as the first three releases wrote it. */
-public final class FirstCharterFormat {
+final class FirstCharterFormat {
     private FirstCharterFormat() {}
-
-    /** A cluster's fingerprint is a digest of its first charter in this format, so these bytes must never change. */
-    public static byte[] encode(Charter first) {
-        Encoder out = new Encoder(1024).tag(1).number(first.fingerprint());
-        first.layout().write(out);
-        first.map().write(out);
-        first.keepers().write(out);
-        out.list(first.firstMembers(), (members, to) -> to.list(members, (node, _) -> to.number(node)));
-        return out.list(first.tokens(), Token::write)
-                .number(first.restoredKernels())
-                .finish();
-    }
 
     /** It left out an empty list of changes. */
     static byte[] migrate(byte[] body) {

@@ -8,7 +8,6 @@ import dev.vatline.log.Storage;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.map.MapSync;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,7 +26,7 @@ public final class FolderCheck {
 
     private FolderCheck(Storage storage, Charter founding) {
         this.storage = storage;
-        byte[] saved = storage.load(MapSync.CHARTER_FILE);
+        byte[] saved = storage.load(Charter.FILE);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
         Charter charter = saved == null ? founding : Migrations.readCharter(saved);
         Migrations.obstacles().forEach(each -> each.inFolder(storage, charter).ifPresent(obstacles::add));

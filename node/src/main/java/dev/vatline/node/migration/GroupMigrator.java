@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.map.MapLeader;
 import java.util.Arrays;
 import java.util.List;
 
@@ -48,13 +47,15 @@ public final class GroupMigrator {
     /** What keeps a group's rows from their first migration. */
     static List<String> obstaclesIn(StoredGroup group) {
         if (group.id() == Charter.KEEPERS) {
-            return Migrations.obstaclesInCharter(MapLeader.savedCharter(group.rows()));
+            return Migrations.obstaclesInCharter(group.rows().get(Charter.rowKey()));
         }
         if (group.rows().get(PROGRESS_KEY) != null || Restored.isBlank(group.rows())) {
             return List.of();
         }
         return Migrations.obstacles().stream()
                 .flatMap(obstacle -> obstacle.inKernel(group).stream())
+                // Later ones may not be able to read what the first has found.
+                .limit(1)
                 .toList();
     }
 

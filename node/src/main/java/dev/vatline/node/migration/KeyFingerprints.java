@@ -24,7 +24,7 @@ final class KeyFingerprints implements Migration {
     @Override
     public byte @Nullable [] step(StoredGroup kernel, byte[] position) {
         byte[] last = position.length == 0 ? keysOf(0) : position;
-        for (int count = 0; count < STEP_ROWS && !kernel.isBatchFull(); count++) {
+        for (int count = 0; count < STEP_ROWS && !kernel.isStepFull(); count++) {
             long session = ByteBuffer.wrap(last).getLong(1);
             Rows.Row key = kernel.next(keysOf(session), last);
             if (key != null) {

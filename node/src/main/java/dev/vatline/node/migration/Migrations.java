@@ -16,6 +16,15 @@ public final class Migrations {
     static List<Migration> ofKernels() {
         List<Migration> all = new ArrayList<>();
         all.add(new ListedTableSizes());
+        all.add(new BlobSizes());
+        all.add(new CountedSizes());
+        all.add(new SelfMentions());
+        OpenEndedRow.SPACES.forEach(space -> all.add(new CompletedRows(space)));
+        all.add(new ParkedFrames());
+        all.add(new SentFrames());
+        all.add(new DeletedRows(SentFrames.LEAVING_CHUNKS));
+        all.add(new DeletedRows(SentFrames.ARRIVED_CHUNKS));
+        all.add(new FormerHostSteps());
         all.add(new KeyFingerprints());
         all.add(new KernelMerges());
         all.add(new ExplicitCallIds.InOpenCalls());
@@ -40,6 +49,7 @@ public final class Migrations {
         List<Obstacle> all = new ArrayList<>();
         all.add(new KernelMerges());
         all.add(new NotedLostHistory());
+        all.add(new UnfinishedNeighbour());
         return all;
     }
 

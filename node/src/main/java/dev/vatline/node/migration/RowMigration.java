@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits each row whose key starts with a prefix, in order. A row that it adds later in that range is visited too. */
 abstract class RowMigration implements Migration {
-    private static final int STEP_ROWS = 1_000;
-    private static final int STEP_BYTES = 1 << 20;
 
     private final byte[] prefix;
 
@@ -25,14 +23,12 @@ abstract class RowMigration implements Migration {
     @Override
     public final byte @Nullable [] step(StoredGroup group, byte[] position) {
         byte[] last = position;
-        long bytes = 0;
-        for (int rows = 0; rows < STEP_ROWS && bytes < STEP_BYTES && !group.isBatchFull(); rows++) {
+        while (!group.isStepFull()) {
             Rows.Row row = group.next(prefix, last);
             if (row == null) {
                 return null;
             }
             migrate(group, row);
-            bytes += row.key().length + row.value().length;
             last = row.key();
         }
         return last;

@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a kernel, or of the map's keepers, as one step of a {@link Migration} or an {@link Obstacle} sees them. */
 public final class StoredGroup {
+    private static final int STEP_ROWS = 1_000;
+    private static final int STEP_BYTES = 1 << 20;
+
     private final int id;
     private final Rows rows;
     private final Charter charter;
     private final Settings settings;
     private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
     private @Nullable Store store;
+    private long readRows;
+    private long readBytes;
 
     public StoredGroup(int id, Rows rows, Charter charter, Settings settings) {
         this.id = id;
@@ -85,11 +90,14 @@ public final class StoredGroup {
     Rows.@Nullable Row next(byte[] prefix, byte[] after) {
         byte[] from = after.length == 0 ? prefix : Arrays.copyOf(after, after.length + 1);
         List<Rows.Row> found = rows.scan(from, endOf(prefix), 1, false);
+        readRows++;
+        found.forEach(row -> readBytes += row.key().length + row.value().length);
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    boolean isBatchFull() {
-        return store != null && store.isBatchFull();
+    /** Whether this step has visited or changed as much as one should. */
+    boolean isStepFull() {
+        return readRows >= STEP_ROWS || readBytes >= STEP_BYTES || (store != null && store.isBatchFull());
     }
 
     void endStep() {
@@ -98,6 +106,8 @@ public final class StoredGroup {
         }
         store = null;
         tables.clear();
+        readRows = 0;
+        readBytes = 0;
     }
 
     private static byte[] endOf(byte[] prefix) {

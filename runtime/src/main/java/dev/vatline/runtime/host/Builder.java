@@ -73,10 +73,6 @@ record Builder(
                 .constructedAs(order.name(), References.proxy(root, Remote.class), construction);
     }
 
-    Remote fetched(Order order, Promise<Void> program) {
-        return fetchedFor(order, program, shardKernel(order.name()));
-    }
-
     /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */
     Remote fetchedFor(Order order, Promise<Void> program, int asker) {
         endFetch(order.program());
@@ -94,7 +90,7 @@ record Builder(
                 : constructed(root, construction);
     }
 
-    Remote constructed(Remote root, Promise<Remote> construction) {
+    private Remote constructed(Remote root, Promise<Remote> construction) {
         if (construction.succeeded()) {
             return root;
         }

@@ -89,9 +89,6 @@ public interface Host extends FrontDesk {
     /** At the ticket's kernel. */
     Promise<Boolean> takeTicket(String holder, long number);
 
-    /** Nothing sends this, but format 1 may have saved one on its way. */
-    Remote buildBeside(String neighbour, Order order);
-
     /** At the kernel that gets the vat. */
     Remote build(Order order);
 

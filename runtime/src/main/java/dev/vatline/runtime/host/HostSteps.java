@@ -74,9 +74,6 @@ interface HostSteps {
 
     Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing);
 
-    /** Only formats 1 and 2 saved this. */
-    Remote buildIn(Promise<Integer> kernel, Order order);
-
     Promise<Void> unregistered(String name, Promise<Void> demolished);
 
     Remote fetchedForAnother(Order order, int asker);
@@ -85,18 +82,9 @@ interface HostSteps {
 
     Promise<Void> unregisterBuilt(String name, Reach reach);
 
-    /** Only format 1 saved this. */
-    Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order);
-
-    /** Only formats 1 and 2 saved this. */
-    Remote fetched(Order order, Promise<Void> program);
-
     Remote fetchedFor(Order order, Promise<Void> program, int asker);
 
     Remote constructedAs(String name, Remote root, Promise<Remote> construction);
-
-    /** Only formats 1 and 2 saved this. */
-    Remote constructed(Remote root, Promise<Remote> construction);
 
     Promise<Void> awaitLoaded(List<String> digests);
 

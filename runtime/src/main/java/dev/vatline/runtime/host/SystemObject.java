@@ -442,28 +442,8 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Remote buildIn(Promise<Integer> kernel, Order order) {
-        return shard().buildIn(kernel, order);
-    }
-
-    @Override
-    public Remote buildBeside(String neighbour, Order order) {
-        return shard().buildBeside(order, Optional.empty());
-    }
-
-    @Override
-    public Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order) {
-        return buildBeside(neighbour, order);
-    }
-
-    @Override
     public Remote build(Order order) {
         return builder().build(order);
-    }
-
-    @Override
-    public Remote fetched(Order order, Promise<Void> program) {
-        return builder().fetched(order, program);
     }
 
     @Override
@@ -479,11 +459,6 @@ public final class SystemObject extends Reception {
     @Override
     public Remote fetchedForAnother(Order order, int asker) {
         return builder().fetchedForAnother(order, asker);
-    }
-
-    @Override
-    public Remote constructed(Remote root, Promise<Remote> construction) {
-        return builder().constructed(root, construction);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.vatline.simulator.saved;
 
-import java.time.Instant;
-import java.util.List;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import java.time.Instant;
+import java.util.List;
 
 /** One of a line of vats that pass parcels on. Saved folders hold these names, as they do those of {@link Depot} and its fields. */
 interface Courier extends Remote {

@@ -1,12 +1,12 @@
 package dev.vatline.simulator.saved;
 
-import java.util.ArrayList;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.List;
-import dev.vatline.api.Table;
-import dev.vatline.api.Promise;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
 final class Depot extends Durable<DepotSteps> implements Courier, DepotSteps {
     private static final int MOST_PARCELS = 1000;
@@ -82,7 +82,9 @@ final class Depot extends Durable<DepotSteps> implements Courier, DepotSteps {
 
     @Override
     public Promise<List<Integer>> carried() {
-        return Promise.of(carried.read(carried.all(), MOST_PARCELS).rows().stream().map(Table.Row::value).toList());
+        return Promise.of(carried.read(carried.all(), MOST_PARCELS).rows().stream()
+                .map(Table.Row::value)
+                .toList());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.saved;
 
 import dev.vatline.api.Promise;
+import java.time.Instant;
 
 interface DepotSteps {
     void send(int parcel, int parcels);

@@ -1,12 +1,12 @@
 package dev.vatline.simulator.saved;
 
-import dev.vatline.node.backup.Backup;
-import dev.vatline.node.backup.Restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Rows;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
@@ -17,6 +17,8 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
@@ -36,18 +38,23 @@ import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Delays;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +65,7 @@ final class SavedCluster implements AutoCloseable {
     private record Running(Host host, Loop loop, DataFolder folder, Node node) {}
 
     private static final String NO_SECRET = "reachable-only-from-this-process";
+    private static final Pattern MIGRATION = Pattern.compile("migration ([0-9]+) of");
     private static final String REGION = "east";
     private static final Duration DELAY = Duration.ofNanos(100_000);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -79,13 +87,22 @@ final class SavedCluster implements AutoCloseable {
     /** Spread nodes are named after their regions. */
     private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now, Restore backup) {
         random = new SplittableRandom(now.toEpochMilli());
-        network = new SimulatedNetwork(timeline, random.split(), new Delays(DELAY, Duration.ofMillis(20), 2), Node::isDatagram);
+        network = new SimulatedNetwork(
+                timeline, random.split(), new Delays(DELAY, Duration.ofMillis(20), 2), Node::isDatagram);
         process = new SimulatedProcess(timeline, now.toEpochMilli());
         List<Founder> founders = names.stream()
-                .map(name -> new Founder(name, layout.placement() == Placement.SPREAD ? name : REGION, Host.addressOf(name + ".invalid")))
+                .map(name -> new Founder(
+                        name,
+                        layout.placement() == Placement.SPREAD ? name : REGION,
+                        Host.addressOf(name + ".invalid")))
                 .toList();
         addresses = founders.stream().map(Founder::address).toList();
-        Charter founding = Founding.charter("saved", layout, Tokens.digest(NO_SECRET), founders, backup == null ? null : backup.manifest().origin());
+        Charter founding = Founding.charter(
+                "saved",
+                layout,
+                Tokens.digest(NO_SECRET),
+                founders,
+                backup == null ? null : backup.manifest().origin());
         for (int number = 0; number < founders.size(); number++) {
             if (backup != null) {
                 restore(backup, founding, names.get(number), folders.get(number));
@@ -177,6 +194,35 @@ final class SavedCluster implements AutoCloseable {
                 .sum();
     }
 
+    /** What is wrong with the counts of references, of saved rows and of their bytes. All work must have ended. */
+    List<String> miscounts() {
+        Map<Integer, Rows> kernels = drivers().collect(Collectors.toMap(KernelDriver::id, KernelDriver::rows));
+        return Stream.concat(
+                        Recount.check(kernels).stream(),
+                        kernels.values().stream().flatMap(rows -> ByteCounts.check(rows).stream()))
+                .toList();
+    }
+
+    /** The node that leads a kernel through a migration of at least this number, if one does. */
+    Optional<Host> migrating(int kernel, int number) {
+        return nodes.stream()
+                .filter(running -> running.node().replicas().stream()
+                        .filter(replica -> replica.group() == kernel)
+                        .flatMap(replica -> MIGRATION.matcher(replica.problem()).results())
+                        .anyMatch(found -> Integer.parseInt(found.group(1)) >= number))
+                .map(Running::host)
+                .findFirst();
+    }
+
+    Cut cutOff(Host node) {
+        return network.partition(
+                List.of(node),
+                nodes.stream()
+                        .map(Running::host)
+                        .filter(host -> !host.equals(node))
+                        .toList());
+    }
+
     Set<Space> spacesInUse() {
         Set<Space> used = EnumSet.noneOf(Space.class);
         for (Space space : Space.values()) {
@@ -209,7 +255,7 @@ final class SavedCluster implements AutoCloseable {
     }
 
     private void start(Charter founding, Founder founder, Path data) {
-        Host host = network.addHost(founder.address().host(), REGION, new Peer.Node(founder.name()));
+        Host host = network.addHost(founder.address().host(), founder.region(), new Peer.Node(founder.name()));
         Loop loop = process.newLoop();
         assertThat(FolderCheck.require(data, founding)).noneMatch(note -> note.contains("could not be checked"));
         DataFolder folder = DataFolder.open(data, founding.identity(), founder.name());

@@ -18,6 +18,11 @@ class SavedFoldersTest {
     @CsvSource({
         "format-1, d54ec39a54116e2cdaf4f04a0dc6c5c4f982f0ae9f47437cc5b4faa5841b7a16",
         "format-1-replicated, a90204fe4b03249590742a9b153025199685304738f0396e43458498ef2dba03",
+        "format-2-creations, f0b73e383c364b8d4d9759a6763ed2183c1f486d6f75891ffd1e95def198c388",
+        "format-3-backup, 24f9b1ed7fe11203e3b94780c8ad2390f63f954a8c69905fb903e1155a433ffb",
+        "format-3-in-flight, 3af9239ccf5a6794218503f5bffcad198e4e6041aa10d0cbbfbde8889ca7ca37",
+        "format-3-replicated, 261497db294aca247df314e4a3af50c1d3c8732c886950e58e7521310ca7fa4c",
+        "format-3-spread, 7cba1a6723f0a0afe88fa06803c164c40d40df2c676853d754da05f2b45ed700",
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
         "format-3-ids, 6e0dcb1718c7c913d5e259d06f20c06f6fac2b7d2c50fef1cdb9f085a1e6bce9",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",

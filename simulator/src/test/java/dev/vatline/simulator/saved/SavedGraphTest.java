@@ -24,7 +24,14 @@ class SavedGraphTest {
     private static final int KERNELS = 3;
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1-replicated", "format-2-replicated", "format-2-in-flight"})
+    @ValueSource(
+            strings = {
+                "format-1-replicated",
+                "format-2-replicated",
+                "format-2-in-flight",
+                "format-3-replicated",
+                "format-3-in-flight"
+            })
     void aSearchReadsTheSavedFoldersAndFindsNoGarbage(String name, @TempDir Path data) throws IOException {
         SavedFolders.copy(name, data);
         try (var cluster = SavedCluster.replicated(data, Instant.parse("2030-01-01T20:00:00Z"))) {

@@ -14,15 +14,18 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The second release left a large message half sent, a call on a detour and a vat leaving, on a link that was cut. */
+/** A release left a large message half sent, a call on a detour and a vat leaving, on a link that was cut. */
 class SavedInFlightTest {
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final String DEED = "deed ".repeat(300_000);
 
-    @Test
-    void finishesTheWorkInTheSavedFolders(@TempDir Path data) throws IOException {
-        SavedFolders.copy("format-2-in-flight", data);
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2-in-flight", "format-3-in-flight"})
+    void finishesTheWorkInTheSavedFolders(String name, @TempDir Path data) throws IOException {
+        SavedFolders.copy(name, data);
         finishWork(data);
     }
 
@@ -73,10 +76,10 @@ class SavedInFlightTest {
             assertThat(lines(client, "carol")).containsExactly("by a detour");
             assertThat(lines(client, "fay")).containsExactly("before the move");
             cluster.settle();
-            assertThat(cluster.spacesInUse())
-                    .doesNotContain(Space.LEAVING_CHUNKS, Space.ARRIVED_CHUNKS, Space.LEAVING_VATS);
+            assertThat(cluster.spacesInUse()).doesNotContain(Space.LEAVING_VATS);
             assertThat(cluster.total(Census::failures)).isZero();
             assertThat(cluster.total(Census::anomalies)).isZero();
+            assertThat(cluster.miscounts()).isEmpty();
         }
     }
 

@@ -13,10 +13,10 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
-import dev.vatline.node.map.MapSync;
 import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -103,7 +103,7 @@ class SavedMergesTest {
     void aMergeThatIsUnderWayIsRefusedAndNoFileChanges(boolean hasTheMap, @TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-merging", data);
         if (!hasTheMap) {
-            Files.delete(data.resolve(MapSync.CHARTER_FILE));
+            Files.delete(data.resolve(Charter.FILE));
         }
         Map<Path, ByteBuffer> before = SavedFolders.contents(data);
 

@@ -39,7 +39,7 @@ class SavedReplicasTest {
     private static final String WILL = large("will");
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1-replicated", "format-2-replicated"})
+    @ValueSource(strings = {"format-1-replicated", "format-2-replicated", "format-3-replicated"})
     void finishesTheWorkInTheSavedFolders(String name, @TempDir Path data) throws IOException {
         SavedFolders.copy(name, data);
         finishWork(data);
@@ -131,6 +131,7 @@ class SavedReplicasTest {
             assertThat(cluster.total(Census::continuations)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
             assertThat(cluster.total(Census::anomalies)).isZero();
+            assertThat(cluster.miscounts()).isEmpty();
         }
     }
 

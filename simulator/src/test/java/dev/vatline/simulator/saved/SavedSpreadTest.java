@@ -1,25 +1,34 @@
 package dev.vatline.simulator.saved;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
-import java.io.IOException;
-import dev.vatline.kernel.stream.FrameScan;
-import dev.vatline.kernel.store.Space;
-import java.util.ArrayList;
-import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.node.drive.KernelDriver;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import dev.vatline.kernel.Census;
-import dev.vatline.node.backup.Restore;
-import dev.vatline.values.directory.Move;
-import dev.vatline.kernel.store.Key;
-import dev.vatline.client.Client;
+
 import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.host.CutReader;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.FrameScan;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.values.Values;
+import dev.vatline.values.directory.Move;
+import dev.vatline.wire.Value;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The third release left parcels on their way through three regions: in batches that ran ahead, behind a parked turn, and in vats
@@ -36,6 +45,50 @@ class SavedSpreadTest {
     void finishesTheWorkInTheSavedFolders(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-spread", data);
         finishWork(data);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void finishesItThoughALeaderIsCutOffAndAllNodesStopWhileItIsMigrated(int kernel, @TempDir Path data)
+            throws IOException {
+        SavedFolders.copy("format-3-spread", data);
+        try (var cluster = SavedCluster.spread(data, READ.minusSeconds(60), null)) {
+            cluster.runUntil(() -> cluster.migrating(kernel, 8).isPresent());
+        }
+        SavedCluster cluster = SavedCluster.spread(data, READ, null);
+        cluster.runUntil(() -> cluster.migrating(kernel, 12).isPresent());
+        Cut cut = cluster.cutOff(cluster.migrating(kernel, 12).orElseThrow());
+        cluster.settle();
+        cut.mend();
+        finish(cluster, 2);
+    }
+
+    @Test
+    void exportsTheSavedBackup() {
+        List<String> vats = new ArrayList<>();
+        List<String> steps = new ArrayList<>();
+        Restore.open(SavedFolders.HOME.resolve("format-3-backup")).list(new CutReader.Listener() {
+            @Override
+            public void vat(long vat, String name, String program, int kernel) {
+                vats.add(name);
+            }
+
+            @Override
+            public void object(long vat, long object, Value state) {}
+
+            @Override
+            public void row(long vat, long object, byte[] key, Value value) {}
+
+            @Override
+            public void step(long vat, long object, Value message, OptionalLong deadlineMillis) {
+                steps.add(Values.methodOf(message));
+            }
+
+            @Override
+            public void call(CutReader.Stage stage, Call call) {}
+        });
+        assertThat(vats).hasSameSizeAs(KERNELS).allMatch(name -> name.startsWith("depot-"));
+        assertThat(steps).containsOnlyOnce("open").filteredOn("note"::equals).hasSameSizeAs(KERNELS);
     }
 
     @Test
@@ -58,7 +111,10 @@ class SavedSpreadTest {
             Client client = cluster.client(options -> options.named("parcels").onKernel(0));
             List<Courier> line = new ArrayList<>();
             for (int kernel : KERNELS) {
-                Courier next = client.await(client.create("depot-" + line.size(), Courier.class, Blueprint.of(Depot.class).onKernel(kernel)));
+                Courier next = client.await(client.create(
+                        "depot-" + line.size(),
+                        Courier.class,
+                        Blueprint.of(Depot.class).onKernel(kernel)));
                 next.remindAt(DUE);
                 if (!line.isEmpty()) {
                     client.await(line.getLast().handTo(next));
@@ -73,7 +129,8 @@ class SavedSpreadTest {
             line.get(5).openAt(DUE);
             line.getFirst().dispatch(PARCELS);
             for (int number = 0; number < line.size(); number++) {
-                client.frontDesk().move(Move.to("depot-" + number, (KERNELS.get(number) + 3) % 6, Move.Authority.FORCED));
+                client.frontDesk()
+                        .move(Move.to("depot-" + number, (KERNELS.get(number) + 3) % 6, Move.Authority.FORCED));
                 cluster.run(Duration.ofMillis(30));
             }
             cluster.run(moving);
@@ -95,28 +152,39 @@ class SavedSpreadTest {
     }
 
     private static void finish(SavedCluster cluster, int dispatches) {
-        List<Integer> parcels = IntStream.range(0, dispatches * PARCELS).mapToObj(number -> number % PARCELS).toList();
+        List<Integer> parcels = IntStream.range(0, dispatches * PARCELS)
+                .mapToObj(number -> number % PARCELS)
+                .toList();
         try (cluster;
-                Client client = cluster.client(options -> options.named("parcels").onKernel(0))) {
+                Client client =
+                        cluster.client(options -> options.named("parcels").onKernel(0))) {
             cluster.skip(Duration.ZERO);
             for (int number = 0; number < KERNELS.size(); number++) {
                 Courier courier = client.lookup("depot-" + number, Courier.class);
                 boolean wasParked = number == KERNELS.size() - 1 || (number == 5 && dispatches == 2);
                 assertThat(client.await(courier.carried())).isEqualTo(parcels);
                 assertThat(client.await(courier.notes()))
-                        .containsExactlyInAnyOrderElementsOf(wasParked ? List.of("opened", "reminded") : List.of("reminded"));
+                        .containsExactlyInAnyOrderElementsOf(
+                                wasParked ? List.of("opened", "reminded") : List.of("reminded"));
                 assertThat(client.await(courier.labels())).containsExactly(List.of("fragile"), List.of("fragile"));
             }
-            assertThat(client.await(client.lookup("depot-0", Courier.class).receipts())).containsExactlyInAnyOrderElementsOf(parcels);
+            assertThat(client.await(client.lookup("depot-0", Courier.class).receipts()))
+                    .containsExactlyInAnyOrderElementsOf(parcels);
             cluster.settle();
-            assertThat(cluster.spacesInUse()).doesNotContain(Space.LEAVING_VATS, Space.ARRIVING_VATS, Space.OUTBOXES, Space.PLACES);
-            assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.spacesInUse())
+                    .doesNotContain(Space.LEAVING_VATS, Space.ARRIVING_VATS, Space.OUTBOXES, Space.PLACES);
+            // A move that has been waiting for hours may be given up.
+            assertThat(cluster.drivers().flatMap(driver -> driver.kernel().failures().stream()))
+                    .allMatch(listed -> listed.failure().type().equals("MoveFailed"));
             assertThat(cluster.total(Census::anomalies)).isZero();
+            assertThat(cluster.miscounts()).isEmpty();
         }
     }
 
     private static boolean hasUndecidedBatches(KernelDriver driver) {
-        return !driver.rows().keys(new byte[] {(byte) 0xFE, 1}, new byte[] {(byte) 0xFE, 2}, 1).isEmpty();
+        return !driver.rows()
+                .keys(new byte[] {(byte) 0xFE, 1}, new byte[] {(byte) 0xFE, 2}, 1)
+                .isEmpty();
     }
 
     private static boolean isSending(KernelDriver driver, Class<? extends MoveFrame> kind) {
