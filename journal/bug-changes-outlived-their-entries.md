@@ -9,7 +9,17 @@ Found by: a model that read the code. A log that lacked two changes of tokens af
 **Fix.** Each version of the map lists the entries of its latest changes, and a leader that takes a copy adds them to its rows. An entry's key comes from its content, so none is listed twice.
 Working the entries out from the difference between two maps was not taken: it cannot say who or when, or show a token that came and went.
 
-**Cost.** The map grows by up to 32 entries of about 60 bytes, or 1,000 while only one of two regions has the log. Changes before those can still outlive their entries.
+**The first fix was too short.** It listed 32 entries, or 1,000 while only one of two regions had the log. In three regions, a keeper that missed more than 32 changes and was then the only one left still lost entries.
+
+| Option | Verdict |
+|---|---|
+| A longer list | Any bound is passed in the end, and in silence. |
+| List every entry for ever | Each version of the map goes whole to every node, and would grow by about 60 bytes with each change. |
+| **List an entry until every keeper has synced it, and hold changes back past 1,000** | Chosen. Revocations and the changes that replace a keeper are never held back. |
+
+The new test also found that two changes of one millisecond shared a row if their texts had one hash code. Each listed entry now has a millisecond of its own.
+
+**Cost.** The map lists 32 entries while its keepers keep up, and about 60 kB at worst. If every keeper loses its disk, only the listed entries are left.
 The list is at the end of the map's bytes, and absent if empty, so earlier maps and fingerprints are as they were.
 
-**Tests.** `MapInTwoRegionsTest.theEntriesOfConfirmedChangesOutliveTheFirstRegionToo` and `theMapListsOnlyItsLatestChangesWhileItsThirdReplicaKeepsUp`.
+**Tests.** `AuditEntriesOfTheMapTest`, `MapInTwoRegionsTest.theEntriesOfConfirmedChangesOutliveTheFirstRegionToo` and `theMapListsOnlyItsLatestChangesWhileItsThirdReplicaKeepsUp`.

@@ -26,6 +26,11 @@ public interface Leadership {
         return false;
     }
 
+    /** Whether each of these followers has synced all that has committed. */
+    default boolean isCopiedTo(List<Integer> followers) {
+        return false;
+    }
+
     /**
      * The follower that would learn of the next commit in the region of {@code destination}, sooner than this leader could
      * tell it. {@link Replica#NOBODY} if there is none.

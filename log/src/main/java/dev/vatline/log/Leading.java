@@ -115,6 +115,13 @@ final class Leading implements Leadership, Rows {
     }
 
     @Override
+    public boolean isCopiedTo(List<Integer> followers) {
+        return followers.stream()
+                .map(leader::follower)
+                .allMatch(follower -> follower != null && follower.syncedIndex() >= writer.commitIndex());
+    }
+
+    @Override
     public int releaserFor(int destination) {
         return hasEnded || isHeld ? Replica.NOBODY : releases.releaserFor(destination);
     }

@@ -40,11 +40,6 @@ public final class MapLeader {
 
     private static final int SUMMONS_PER_PLAN = 8;
 
-    /** How many {@linkplain Charter#changes changes} a charter lists, and how many while one region alone has the log. */
-    private static final int MOST_CHANGES = 32;
-
-    private static final int MOST_CHANGES_IN_ONE_REGION = 1_000;
-
     /** What a keeper does to the cluster. */
     public interface Outlet {
         void publish(Charter committed);
@@ -73,6 +68,7 @@ public final class MapLeader {
     private final KernelRecords records;
     private final Map<Integer, Runnable> unproven = new TreeMap<>();
     private final KeeperEntries auditLog;
+    private final ListedChanges changes;
     private final SecondRegion secondRegion;
     private Charter latest;
     private int lastSummoned;
@@ -87,6 +83,7 @@ public final class MapLeader {
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
+        changes = new ListedChanges(leadership, self.id());
         byte[] saved = leadership.rows().get(Charter.rowKey());
         Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
@@ -94,6 +91,8 @@ public final class MapLeader {
             // With the first commit, so that the cluster keeps the charter that it was founded with.
             leadership.rows().put(Charter.rowKey(), committed.encode());
             committed.changes().forEach(auditLog::add);
+        } else {
+            changes.committed(committed);
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
@@ -206,6 +205,10 @@ public final class MapLeader {
                                 .formatted(latest.mainRegion())));
                 return;
             }
+            if (isNew && changes.holdsBack(latest, amendment)) {
+                then.accept(new AdminReply.Unavailable(ListedChanges.FULL));
+                return;
+            }
             Charter listed = isNew ? list(next, who, amendment) : next;
             commit(listed, () -> then.accept(confirmation(listed, amendment)));
         } catch (Amender.Objection objection) {
@@ -232,10 +235,9 @@ public final class MapLeader {
 
     /** Adds a change to the audit log, and to the charter that makes it. */
     private Charter list(Charter next, String who, Amendment amendment) {
-        AuditEntry entry = KeeperEntries.entryOf(loop.wallMillis(), who, amendment);
-        auditLog.add(entry);
-        boolean isInOneRegion = next.mainRegion() != null && !leadership.hasCopyElsewhere();
-        return next.withChange(entry, isInOneRegion ? MOST_CHANGES_IN_ONE_REGION : MOST_CHANGES);
+        Charter listed = changes.add(latest, next, who, amendment, loop.wallMillis());
+        auditLog.add(listed.changes().getLast());
+        return listed;
     }
 
     private AdminReply confirmation(Charter committed, Amendment amendment) {
@@ -340,6 +342,7 @@ public final class MapLeader {
         latest = next;
         leadership.rows().put(Charter.rowKey(), next.encode());
         leadership.commit(() -> {
+            changes.committed(next);
             outlet.publish(next);
             then.run();
         });

@@ -1,0 +1,63 @@
+package dev.vatline.node.map;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.node.audit.KeeperEntries;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.values.directory.AuditEntry;
+import java.util.List;
+
+/**
+ * Decides which entries of the audit log a {@linkplain Charter#changes charter lists}. An override can go on from any one
+ * keeper's log and a newer copy of the charter, so an entry stays listed until every keeper has it.
+ */
+final class ListedChanges {
+    private static final int MOST = 1_000;
+
+    static final String FULL = ("a replica of the map lacks about %,d changes, and the audit log could lose the entries of any more."
+                    + " Bring its node back, or replace it: `vatline status` names it")
+            .formatted(MOST);
+
+    /** These stay listed even so, in case every keeper loses its disk. */
+    private static final int LATEST = 32;
+
+    private final Leadership leadership;
+    private final int self;
+    private long committedVersion;
+
+    ListedChanges(Leadership leadership, int self) {
+        this.leadership = leadership;
+        this.self = self;
+    }
+
+    /** The keepers' log has this charter, and all the entries that it lists. */
+    void committed(Charter charter) {
+        committedVersion = charter.version();
+    }
+
+    /** Whether a change must wait for a keeper. A revocation never does, nor one that may be needed to replace that keeper. */
+    boolean holdsBack(Charter latest, Amendment amendment) {
+        return switch (amendment) {
+            case Amendment.Revoke _, Amendment.Add _, Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Repaired _, Amendment.Emptied _ -> false;
+            default -> toKeep(latest) >= MOST;
+        };
+    }
+
+    /** Lists the change that makes {@code next} of {@code latest}, as its last. */
+    Charter add(Charter latest, Charter next, String who, Amendment amendment, long nowMillis) {
+        // Entries of one millisecond could have one key.
+        List<Long> taken = latest.changes().stream().map(AuditEntry::timeMillis).toList();
+        long timeMillis = nowMillis;
+        while (taken.contains(timeMillis)) {
+            timeMillis++;
+        }
+        return next.withChange(KeeperEntries.entryOf(timeMillis, who, amendment), Math.max(LATEST, toKeep(latest) + 1));
+    }
+
+    /** How many of the latest entries a keeper may lack. Each has a version of its own. */
+    private int toKeep(Charter latest) {
+        List<Integer> others = latest.keepers().holders().stream().filter(node -> node != self).toList();
+        int listed = latest.changes().size();
+        return leadership.isCopiedTo(others) ? Math.clamp(latest.version() - committedVersion, 0, listed) : listed;
+    }
+}
