@@ -10,8 +10,12 @@
 | `backup a/b/c` did not sync `a`. | Only the folder and its parent were synced. | Every folder above it on that file system is. |
 
 **Cost.** A `restored` line from an earlier release keeps its cluster running, but cannot restore another. A node of a restored cluster that loses its disk must start empty, and not be restored again. A new kernel of a restored cluster
-gives up as much as a quarter of its names. A token that was revoked after the backup is kept out only by `--new-token`, since nothing that a restore reads knows of that.
+gives up as much as a quarter of its names.
 
-**Tests.** `RestoreRulesTest`, `RestoreTest`, `RestoredClusterTest`, `StoreTest`, `BackupFolderTest`, `BackupIT`. The last now expects `--check` to print another attempt than `backup` did.
+**The first fix still took a token that could administer in the backup.** That let in one which was revoked afterwards, and nothing that a restore reads can know of that. Asking the old cluster fails just when a restore is needed.
+So every restore now takes only the token that was made for it. Making a token at every `--check` was rejected, since that command also just verifies backups, and would leave secrets about.
+Nodes are restored one by one with no network, so they cannot tell if an operator uses one pair of lines for two restores of the same backup.
+
+**Tests.** `RestoreRulesTest`, `RestoreTest`, `RestoredClusterTest`, `StoreTest`, `BackupFolderTest`, `BackupIT`.
 
 Found by: an independent review of cedfcb98, by models.

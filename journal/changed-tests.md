@@ -442,3 +442,7 @@ Each was read by a model that did not write it.
 | `OwnPromiseTypesTest`'s constructor | It states its type, and another case demands the refusal without one. It had been expected to fail, and did so for another reason: no blueprint could pass a resolver | Stricter |
 | `KeyLifetimeTest`'s narrower tokens | None can be issued now. One case uses equal rights, one demands the refusal, and `aNarrowerTokenIsNotTold*` moved to `SavedTokensTest`, whose folder has such a token | As strict |
 | `IgnoredResultsTest.aFailureThatAClientSaw*` | It was expected to fail, and now asserts the marked entry that the guarantees state | No process can act and record that elsewhere atomically |
+
+## A new token for every restore
+
+`RestoreRulesTest` now demands the refusal of a token that could administer in the backup, which it had demanded be taken. `BackupIT` restores with a new token, and checks that the old one is refused by the restore and by the cluster.

@@ -37,6 +37,7 @@ final class Fleet {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final Function<String, Costs> costs;
+    private final String token;
     private int operators;
     private int twins;
 
@@ -54,12 +55,9 @@ final class Fleet {
             }
         }
         Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);
-        Charter charter = Founding.charter(
-                "simulated",
-                layout,
-                Tokens.digest(World.TOKEN),
-                founders,
-                plan.backup == null ? null : plan.backup.manifest().origin().inAttempt(plan.seed));
+        token = plan.backup == null ? World.TOKEN : "restored from " + plan.backup.manifest().id() + " with seed " + plan.seed;
+        String digest = Tokens.digest(token);
+        Charter charter = Founding.charter("simulated", layout, digest, founders, plan.backup == null ? null : plan.backup.manifest().origin().withNewToken(digest));
         starter = new NodeStarter(plan, charter, engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
         if (plan.backup == null) {
@@ -90,7 +88,7 @@ final class Fleet {
 
     SimulatedClient addClient(String name, String region, UnaryOperator<ClientOptions> change, Waiter waiter) {
         ClientOptions options = change.apply(
-                ClientOptions.of(addressesIn(region), null, World.TOKEN).inRegion(region));
+                ClientOptions.of(addressesIn(region), null, token).inRegion(region));
         Host host = network.addHost(name, region, new Peer.Client());
         SimulatedClient client = new SimulatedClient(host, options, engine, calendar, waiter);
         clients.add(client);
@@ -99,7 +97,7 @@ final class Fleet {
 
     AdminClient addOperator(String region) {
         Host host = network.addHost("operator-" + operators++, region, new Peer.Client());
-        return new AdminClient(calendar.newProcess().newLoop(), host, addressesIn(region), World.TOKEN);
+        return new AdminClient(calendar.newProcess().newLoop(), host, addressesIn(region), token);
     }
 
     SimulatedNetwork network() {

@@ -50,7 +50,7 @@ import java.util.stream.Stream;
  * simulated minutes, that method throws a {@link SimulationFailure}.
  */
 public final class World {
-    /** The token that this world's clients show. It has every right. */
+    /** The token that this world's clients show. It has every right. A restored world makes another. */
     public static final String TOKEN = "simulated";
 
     private static final Duration PATIENCE = Duration.ofMinutes(10);

@@ -32,13 +32,14 @@ import picocli.CommandLine.Parameters;
             "Found a new cluster from a backup.",
             "",
             "Run it on each new node's machine, with that node's configuration, before the node first starts. Every"
-                    + " configuration needs the lines that one run of --check prints. With no configuration, it sets up the local"
+                    + " configuration needs the lines that one run of --check --new-token prints. With no configuration, it sets up the local"
                     + " cluster, which `vatline cluster up` then starts."
         })
 public final class RestoreCommand implements Callable<Integer> {
     private record Result(
             BackupSummary backup,
             List<String> nodes,
+            @Nullable String restored,
             @Nullable String adminTokenSha256) {}
 
     @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup.")
@@ -53,9 +54,6 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only read the whole backup through, and say what it holds.")
     private boolean isCheck;
 
-    // Keeps out an admin token that was revoked after the backup. Off, since --check then writes a secret, and it is
-    // also run just to verify a backup. Turn it on if the old token may have leaked. Its gain was not measured. See
-    // journal/bug-restores-took-the-past-for-their-own.md.
     @Option(
             names = "--new-token",
             paramLabel = "FILE",
@@ -98,31 +96,23 @@ public final class RestoreCommand implements Callable<Integer> {
             nodes.forEach(node -> restored.add(fill(restore, node)));
         }
         String digest = tokenFile == null ? null : TokenCommand.writeSecret(tokenFile);
-        Origin origin = originOf(restore, nodes, digest);
-        BackupSummary summary = BackupSummary.of(restore.manifest(), origin);
+        Origin origin = digest == null ? null : restore.manifest().origin().withNewToken(digest);
+        BackupSummary summary = BackupSummary.of(restore.manifest());
         if (json) {
-            System.out.println(Json.line(new Result(summary, restored, digest)));
+            System.out.println(Json.line(new Result(summary, restored, origin == null ? null : origin.text(), digest)));
         } else if (isCheck) {
             System.out.println("The backup is intact. It is of " + summary.describe() + ".");
-            System.out.println("To found a cluster from it, put this under [cluster] on every node:");
-            System.out.println(origin.setting());
-            System.out.println(
-                    digest == null
-                            ? "The old admin token will work again, even if it was revoked after the backup. To replace it, add --new-token FILE."
-                            : TokenCommand.setting(digest));
+            if (origin == null || digest == null) {
+                System.out.println(nodes.isEmpty() ? "To found a cluster from it, first add --new-token FILE." : "These configurations can restore it.");
+            } else {
+                System.out.println("To found a cluster from it, put these under [cluster] on every node, in place of any old ones:");
+                System.out.println(origin.setting());
+                System.out.println(TokenCommand.setting(digest));
+            }
         } else {
             report(summary, restored);
         }
         return 0;
-    }
-
-    /** That of the configurations, or else of a new attempt. */
-    private static Origin originOf(Restore restore, List<NodeConfig> nodes, @Nullable String newToken) {
-        if (!nodes.isEmpty()) {
-            return Objects.requireNonNull(nodes.getFirst().origin());
-        }
-        Origin origin = restore.manifest().origin();
-        return newToken == null ? origin.inAttempt(new SecureRandom().nextLong()) : origin.withNewToken(newToken);
     }
 
     private void report(BackupSummary summary, List<String> restored) {

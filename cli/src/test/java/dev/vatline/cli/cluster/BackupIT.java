@@ -1,5 +1,6 @@
 package dev.vatline.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -40,14 +41,17 @@ class BackupIT {
         Launcher vatline = Launcher.packaged(folder);
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(BANKS))) {
             Client old = Client.connect(cluster.clientOptions("eu").named("teller"));
-            String setting = "restored = \""
-                    + backUpAmongPayments(vatline, cluster, old).get("restored").asString() + "\"";
-            assertThat(vatline.succeed("restore saved --check").output())
-                    .as("the line of another attempt")
-                    .contains(setting.substring(0, setting.indexOf('-')), setting.substring(setting.lastIndexOf(' ')))
-                    .doesNotContain(setting);
+            String oldToken = cluster.operatorOptions().token();
+            assertThat(backUpAmongPayments(vatline, cluster, old).get("kernels").asInt()).isEqualTo(BANKS);
+            assertThat(vatline.succeed("restore saved --check").output()).contains("intact", "--new-token").doesNotContain("restored =");
+            String setting = newSettings(vatline, "new.token");
+            assertThat(newSettings(vatline, "other.token").lines())
+                    .as("the lines of another attempt")
+                    .hasSize(2)
+                    .noneMatch(setting::contains);
 
             cluster.killAll();
+            Files.writeString(cluster.tokenFile(), Files.readString(folder.resolve("new.token")));
 
             LocalNode straggler = cluster.node("eu-3");
             restoreInPlace(vatline, List.of(cluster.node("eu-1"), cluster.node("eu-2")), setting);
@@ -55,9 +59,13 @@ class BackupIT {
             await(() -> Files.readString(straggler.logFile()).contains("belong to different clusters"));
             straggler.kill();
             restoreInPlace(vatline, List.of(straggler), setting);
-            cluster.startAll(_ -> {});
+            straggler.start();
+            try (LocalCluster restored = LocalCluster.open(cluster.folder())) {
+                restored.awaitHealthy(PATIENCE);
+            }
 
             assertThat(old.ended().get().type()).isEqualTo("SessionEnded");
+            assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken(oldToken))).hasMessageContaining("token");
             audit(cluster);
         }
         vatline.succeed("restore saved");
@@ -110,15 +118,24 @@ class BackupIT {
         }
     }
 
+    private static String newSettings(Launcher vatline, String tokenFile) throws Exception {
+        String output = vatline.succeed("restore saved --check --new-token " + tokenFile).output();
+        return output.substring(output.indexOf("restored = "));
+    }
+
     private static void restoreInPlace(Launcher vatline, List<LocalNode> nodes, String setting) throws Exception {
         String command = "restore saved";
         for (LocalNode node : nodes) {
             Path file = node.dataFolder().resolveSibling("node.toml");
             command += " " + file;
             if (nodes.size() == 1) {
-                assertThat(vatline.run(command).output()).contains("is not for this backup", "restore --check");
+                assertThat(vatline.run(command).output()).contains("is not for this backup", "--check --new-token");
             }
-            Files.writeString(file, Files.readString(file).replace("[cluster]", "[cluster]\n" + setting));
+            Files.writeString(file, Files.readString(file).replace("[cluster]", "[cluster]\n" + setting.lines().toList().getFirst()));
+            if (nodes.size() == 1) {
+                assertThat(vatline.run(command).output()).contains("may have been revoked");
+            }
+            Files.writeString(file, Files.readString(file).replaceFirst("admin_token_sha256.*", setting.lines().toList().getLast()));
             if (nodes.size() == 1) {
                 assertThat(vatline.run(command).output()).contains("is not empty");
             }

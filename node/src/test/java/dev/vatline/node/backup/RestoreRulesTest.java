@@ -18,29 +18,30 @@ import org.junit.jupiter.api.Test;
 /** The configurations that a backup may be restored with. */
 class RestoreRulesTest {
     private static final String CURRENT = Tokens.digest("current");
-    private static final String OTHER = Tokens.digest("revoked, or new");
+    private static final String NEW = Tokens.digest("new");
 
     private final Manifest manifest =
             new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, CURRENT, null), List.of());
-    private final Origin origin = manifest.origin().inAttempt(1);
+    private final Origin origin = manifest.origin().withNewToken(NEW);
 
     @Test
-    void aTokenThatTheBackupLacksIsTakenOnlyIfItWasMadeForThisRestore() {
-        assertThatThrownBy(() -> check(Placement.SPREAD, OTHER, origin, false))
-                .hasMessageContaining("may have been revoked");
-        assertThatThrownBy(() -> check(Placement.SPREAD, OTHER, origin.withNewToken(CURRENT), false))
-                .hasMessageContaining("may have been revoked");
+    void onlyTheTokenThatWasMadeForThisRestoreIsTaken() {
+        check(Placement.SPREAD, NEW, origin, false);
 
-        check(Placement.SPREAD, OTHER, origin.withNewToken(OTHER), false);
-        check(Placement.SPREAD, CURRENT, origin, false);
+        for (String digest : List.of(CURRENT, Tokens.digest("revoked before the backup"))) {
+            for (Origin line : List.of(origin, origin.inAttempt(1))) {
+                assertThatThrownBy(() -> check(Placement.SPREAD, digest, line, false))
+                        .hasMessageContainingAll("may have been revoked", "--new-token");
+            }
+        }
     }
 
     @Test
     void aSpreadPlacementIsGivenUpOnlyOnRequest() {
-        assertThatThrownBy(() -> check(Placement.REGION, CURRENT, origin, false))
+        assertThatThrownBy(() -> check(Placement.REGION, NEW, origin, false))
                 .hasMessageContaining("--allow-region-placement");
 
-        check(Placement.REGION, CURRENT, origin, true);
+        check(Placement.REGION, NEW, origin, true);
     }
 
     @Test

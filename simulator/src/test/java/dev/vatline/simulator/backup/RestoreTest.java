@@ -201,7 +201,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail("nothing that a restore reads knows of what came after its backup")
     void aTokenThatWasRevokedAfterTheBackupStaysRevoked() {
         Restore backup = Backups.take(world, folder);
         Token successor = new Token("successor", Tokens.digest("another secret"), Grant.everything("successor"));
@@ -214,6 +213,8 @@ class RestoreTest {
         assertThat(restored.node("east-0").charter().tokens())
                 .extracting(Token::digest)
                 .doesNotContain(Tokens.digest(World.TOKEN));
+        Client stale = restored.clientProcess("stale", "east", options -> options.withToken(World.TOKEN)).client();
+        assertThat(restored.await(stale.ended())).hasMessageContaining("token");
     }
 
     @Test
