@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
@@ -34,7 +35,11 @@ public final class AdminClient implements Administration {
     private static final long PING_NANOS = 1_500_000_000;
 
     private record Pending(
-            AdminRequest request, long askedMillis, Duration patience, CompletableFuture<AdminReply> result) {}
+            AdminRequest request, long askedMillis, Duration patience, CompletableFuture<AdminReply> result, @Nullable AdminReply lastAnswer) {
+        Pending answeredWith(AdminReply answer) {
+            return new Pending(request, askedMillis, patience, result, answer);
+        }
+    }
 
     private final Loop loop;
     private final Dialer dialer;
@@ -65,7 +70,7 @@ public final class AdminClient implements Administration {
     @Override
     public CompletableFuture<AdminReply> ask(AdminRequest request, Duration patience) {
         CompletableFuture<AdminReply> result = new CompletableFuture<>();
-        loop.execute(() -> attempt(new Pending(request, loop.steadyMillis(), patience, result)));
+        loop.execute(() -> attempt(new Pending(request, loop.steadyMillis(), patience, result, null)));
         return result;
     }
 
@@ -117,7 +122,7 @@ public final class AdminClient implements Administration {
 
         private final int index = next;
         private final Address address = addresses.get(index);
-        private final Pending question;
+        private Pending question;
         private boolean isWelcomed;
         private boolean isOver;
         private int missedPings;
@@ -135,7 +140,11 @@ public final class AdminClient implements Administration {
                         isWelcomed = true;
                         connection.send(new ToNode.Administer(1, question.request.encode()).encode());
                     }
-                    case FromNode.Administered answer -> end(connection, AdminReply.decode(answer.reply()));
+                    case FromNode.Administered answer -> {
+                        AdminReply reply = AdminReply.decode(answer.reply());
+                        question = question.answeredWith(reply);
+                        end(connection, reply);
+                    }
                     case FromNode.Refused refused ->
                         end(
                                 connection,
@@ -187,7 +196,8 @@ public final class AdminClient implements Administration {
             } else if (hasTime && waitedMillis < ELECTION_PATIENCE.toMillis() && lacksLeader(reply)) {
                 loop.schedule(CLUSTER_PAUSE_NANOS, () -> attempt(question));
             } else {
-                question.result.complete(reply);
+                // A node's own reason says more than that the next address is down.
+                question.result.complete(isUnavailable && question.lastAnswer instanceof AdminReply.Unavailable reason ? reason : reply);
             }
         }
     }
