@@ -446,3 +446,4 @@ Each was read by a model that did not write it.
 ## A new token for every restore
 
 `RestoreRulesTest` now demands the refusal of a token that could administer in the backup, which it had demanded be taken. `BackupIT` restores with a new token, and checks that the old one is refused by the restore and by the cluster.
+That refusal, and no longer `SessionEnded`, is now what ends the old cluster's client.

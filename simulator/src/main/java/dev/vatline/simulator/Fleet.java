@@ -55,9 +55,16 @@ final class Fleet {
             }
         }
         Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);
-        token = plan.backup == null ? World.TOKEN : "restored from " + plan.backup.manifest().id() + " with seed " + plan.seed;
+        token = plan.backup == null
+                ? World.TOKEN
+                : "restored from " + plan.backup.manifest().id() + " with seed " + plan.seed;
         String digest = Tokens.digest(token);
-        Charter charter = Founding.charter("simulated", layout, digest, founders, plan.backup == null ? null : plan.backup.manifest().origin().withNewToken(digest));
+        Charter charter = Founding.charter(
+                "simulated",
+                layout,
+                digest,
+                founders,
+                plan.backup == null ? null : plan.backup.manifest().origin().withNewToken(digest));
         starter = new NodeStarter(plan, charter, engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
         if (plan.backup == null) {
@@ -87,8 +94,8 @@ final class Fleet {
     }
 
     SimulatedClient addClient(String name, String region, UnaryOperator<ClientOptions> change, Waiter waiter) {
-        ClientOptions options = change.apply(
-                ClientOptions.of(addressesIn(region), null, token).inRegion(region));
+        ClientOptions options =
+                change.apply(ClientOptions.of(addressesIn(region), null, token).inRegion(region));
         Host host = network.addHost(name, region, new Peer.Client());
         SimulatedClient client = new SimulatedClient(host, options, engine, calendar, waiter);
         clients.add(client);

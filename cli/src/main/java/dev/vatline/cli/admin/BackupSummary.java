@@ -1,9 +1,7 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.node.backup.Manifest;
-import dev.vatline.node.charter.Origin;
 import dev.vatline.node.diagnosis.Words;
-import java.security.SecureRandom;
 import java.util.List;
 
 /**
@@ -11,8 +9,7 @@ import java.util.List;
  *
  * @param tokens those that the old cluster had, which are not restored
  */
-record BackupSummary(
-        String cluster, String started, int kernels, long rows, long bytes, List<Holder> tokens) {
+record BackupSummary(String cluster, String started, int kernels, long rows, long bytes, List<Holder> tokens) {
     record Holder(String name, String holder) {}
 
     static BackupSummary of(Manifest manifest) {

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,9 +102,13 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (isCheck) {
             System.out.println("The backup is intact. It is of " + summary.describe() + ".");
             if (origin == null || digest == null) {
-                System.out.println(nodes.isEmpty() ? "To found a cluster from it, first add --new-token FILE." : "These configurations can restore it.");
+                System.out.println(
+                        nodes.isEmpty()
+                                ? "To found a cluster from it, first add --new-token FILE."
+                                : "These configurations can restore it.");
             } else {
-                System.out.println("To found a cluster from it, put these under [cluster] on every node, in place of any old ones:");
+                System.out.println(
+                        "To found a cluster from it, put these under [cluster] on every node, in place of any old ones:");
                 System.out.println(origin.setting());
                 System.out.println(TokenCommand.setting(digest));
             }

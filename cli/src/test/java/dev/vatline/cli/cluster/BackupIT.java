@@ -1,7 +1,7 @@
 package dev.vatline.cli.cluster;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
@@ -42,8 +42,11 @@ class BackupIT {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(BANKS))) {
             Client old = Client.connect(cluster.clientOptions("eu").named("teller"));
             String oldToken = cluster.operatorOptions().token();
-            assertThat(backUpAmongPayments(vatline, cluster, old).get("kernels").asInt()).isEqualTo(BANKS);
-            assertThat(vatline.succeed("restore saved --check").output()).contains("intact", "--new-token").doesNotContain("restored =");
+            assertThat(backUpAmongPayments(vatline, cluster, old).get("kernels").asInt())
+                    .isEqualTo(BANKS);
+            assertThat(vatline.succeed("restore saved --check").output())
+                    .contains("intact", "--new-token")
+                    .doesNotContain("restored =");
             String setting = newSettings(vatline, "new.token");
             assertThat(newSettings(vatline, "other.token").lines())
                     .as("the lines of another attempt")
@@ -64,8 +67,9 @@ class BackupIT {
                 restored.awaitHealthy(PATIENCE);
             }
 
-            assertThat(old.ended().get().type()).isEqualTo("SessionEnded");
-            assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken(oldToken))).hasMessageContaining("token");
+            assertThat(old.ended().get()).hasMessageContaining("token is not known");
+            assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken(oldToken)))
+                    .hasMessageContaining("token");
             audit(cluster);
         }
         vatline.succeed("restore saved");
@@ -119,7 +123,8 @@ class BackupIT {
     }
 
     private static String newSettings(Launcher vatline, String tokenFile) throws Exception {
-        String output = vatline.succeed("restore saved --check --new-token " + tokenFile).output();
+        String output = vatline.succeed("restore saved --check --new-token " + tokenFile)
+                .output();
         return output.substring(output.indexOf("restored = "));
     }
 
@@ -131,11 +136,21 @@ class BackupIT {
             if (nodes.size() == 1) {
                 assertThat(vatline.run(command).output()).contains("is not for this backup", "--check --new-token");
             }
-            Files.writeString(file, Files.readString(file).replace("[cluster]", "[cluster]\n" + setting.lines().toList().getFirst()));
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace(
+                                    "[cluster]",
+                                    "[cluster]\n" + setting.lines().toList().getFirst()));
             if (nodes.size() == 1) {
                 assertThat(vatline.run(command).output()).contains("may have been revoked");
             }
-            Files.writeString(file, Files.readString(file).replaceFirst("admin_token_sha256.*", setting.lines().toList().getLast()));
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replaceFirst(
+                                    "admin_token_sha256.*",
+                                    setting.lines().toList().getLast()));
             if (nodes.size() == 1) {
                 assertThat(vatline.run(command).output()).contains("is not empty");
             }

@@ -1,6 +1,5 @@
 package dev.vatline.node.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts operators' requests to a cluster, trying its addresses in turn. It keeps no connection between requests.
@@ -35,7 +35,11 @@ public final class AdminClient implements Administration {
     private static final long PING_NANOS = 1_500_000_000;
 
     private record Pending(
-            AdminRequest request, long askedMillis, Duration patience, CompletableFuture<AdminReply> result, @Nullable AdminReply lastAnswer) {
+            AdminRequest request,
+            long askedMillis,
+            Duration patience,
+            CompletableFuture<AdminReply> result,
+            @Nullable AdminReply lastAnswer) {
         Pending answeredWith(AdminReply answer) {
             return new Pending(request, askedMillis, patience, result, answer);
         }
@@ -197,7 +201,8 @@ public final class AdminClient implements Administration {
                 loop.schedule(CLUSTER_PAUSE_NANOS, () -> attempt(question));
             } else {
                 // A node's own reason says more than that the next address is down.
-                question.result.complete(isUnavailable && question.lastAnswer instanceof AdminReply.Unavailable reason ? reason : reply);
+                question.result.complete(
+                        isUnavailable && question.lastAnswer instanceof AdminReply.Unavailable reason ? reason : reply);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
@@ -13,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param allowsRegion whether the operator has agreed to give up a spread placement
  */
 public record RestoreRules(Manifest manifest, boolean allowsRegion) {
-    private static final String FIRST_STEP = "Run `vatline restore FOLDER --check --new-token FILE` once, and put both lines"
-            + " that it prints under [cluster] on every node";
+    private static final String FIRST_STEP =
+            "Run `vatline restore FOLDER --check --new-token FILE` once, and put both lines"
+                    + " that it prints under [cluster] on every node";
 
     /** Throws unless a node with this first charter and this origin may be restored. */
     public void check(String node, Charter founding, @Nullable Origin origin) {
@@ -26,7 +26,8 @@ public record RestoreRules(Manifest manifest, boolean allowsRegion) {
         // Nothing that a restore reads can show that an older token was revoked after the backup.
         if (!origin.equals(origin.withNewToken(founding.tokens().getFirst().digest()))) {
             throw new BackupException("the admin_token_sha256 of " + node
-                    + " is not of the token that was made for this restore, so it may have been revoked. " + FIRST_STEP);
+                    + " is not of the token that was made for this restore, so it may have been revoked. "
+                    + FIRST_STEP);
         }
         if (!allowsRegion
                 && founding.layout().replicas() > 1

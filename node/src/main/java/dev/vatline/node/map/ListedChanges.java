@@ -14,9 +14,10 @@ import java.util.List;
 final class ListedChanges {
     private static final int MOST = 1_000;
 
-    static final String FULL = ("a replica of the map lacks about %,d changes, and the audit log could lose the entries of any more."
-                    + " Bring its node back, or replace it: `vatline status` names it")
-            .formatted(MOST);
+    static final String FULL =
+            ("a replica of the map lacks about %,d changes, and the audit log could lose the entries of any more."
+                            + " Bring its node back, or replace it: `vatline status` names it")
+                    .formatted(MOST);
 
     /** These stay listed even so, in case every keeper loses its disk. */
     private static final int LATEST = 32;
@@ -38,7 +39,13 @@ final class ListedChanges {
     /** Whether a change must wait for a keeper. A revocation never does, nor one that may be needed to replace that keeper. */
     boolean holdsBack(Charter latest, Amendment amendment) {
         return switch (amendment) {
-            case Amendment.Revoke _, Amendment.Add _, Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Repaired _, Amendment.Emptied _ -> false;
+            case Amendment.Revoke _,
+                    Amendment.Add _,
+                    Amendment.Drain _,
+                    Amendment.Replace _,
+                    Amendment.Abandon _,
+                    Amendment.Repaired _,
+                    Amendment.Emptied _ -> false;
             default -> toKeep(latest) >= MOST;
         };
     }
@@ -56,7 +63,8 @@ final class ListedChanges {
 
     /** How many of the latest entries a keeper may lack. Each has a version of its own. */
     private int toKeep(Charter latest) {
-        List<Integer> others = latest.keepers().holders().stream().filter(node -> node != self).toList();
+        List<Integer> others =
+                latest.keepers().holders().stream().filter(node -> node != self).toList();
         int listed = latest.changes().size();
         return leadership.isCopiedTo(others) ? Math.clamp(latest.version() - committedVersion, 0, listed) : listed;
     }

@@ -35,7 +35,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restored cluster has, and the backups and clusters that are refused. */
 class RestoreTest {
@@ -213,7 +212,8 @@ class RestoreTest {
         assertThat(restored.node("east-0").charter().tokens())
                 .extracting(Token::digest)
                 .doesNotContain(Tokens.digest(World.TOKEN));
-        Client stale = restored.clientProcess("stale", "east", options -> options.withToken(World.TOKEN)).client();
+        Client stale = restored.clientProcess("stale", "east", options -> options.withToken(World.TOKEN))
+                .client();
         assertThat(restored.await(stale.ended())).hasMessageContaining("token");
     }
 

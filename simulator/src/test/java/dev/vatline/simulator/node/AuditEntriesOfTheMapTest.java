@@ -1,20 +1,20 @@
 package dev.vatline.simulator.node;
 
-import dev.vatline.simulator.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.node.diagnosis.AuditLog;
-import dev.vatline.runtime.Grant;
-import dev.vatline.simulator.network.Host;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,7 +54,8 @@ class AuditEntriesOfTheMapTest {
             keepers.forEach(SimulatedNode::destroy);
             world.heal();
             world.run(A_WHILE);
-            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
+            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS)))
+                    .isEqualTo(new AdminReply.Done());
             operator.awaitHealthy();
 
             assertThat(subjectsOf("token create")).isEqualTo(issued);
@@ -90,7 +91,10 @@ class AuditEntriesOfTheMapTest {
         start(World.plan().regions("east"));
         List<String> names = List.of("AaAa", "AaBB", "BBAa", "BBBB");
         var admin = world.operator("east");
-        names.stream().map(name -> admin.ask(new AdminRequest.Amend(issueOf(name)))).toList().forEach(world::await);
+        names.stream()
+                .map(name -> admin.ask(new AdminRequest.Amend(issueOf(name))))
+                .toList()
+                .forEach(world::await);
 
         assertThat(subjectsOf("token create")).containsExactlyInAnyOrderElementsOf(names);
     }
@@ -101,7 +105,9 @@ class AuditEntriesOfTheMapTest {
     }
 
     private List<SimulatedNode> keepers() {
-        return new ArrayList<>(operator.status().keepers().replicas().stream().map(world.nodes()::get).toList());
+        return new ArrayList<>(operator.status().keepers().replicas().stream()
+                .map(world.nodes()::get)
+                .toList());
     }
 
     private void issue(int count) {
@@ -116,7 +122,9 @@ class AuditEntriesOfTheMapTest {
     }
 
     private List<String> subjectsOf(String action) {
-        return AuditLog.read(new Probe(world.operator("east"), world::await, (_, _) -> {}), Instant.EPOCH).entries().stream()
+        return AuditLog.read(new Probe(world.operator("east"), world::await, (_, _) -> {}), Instant.EPOCH)
+                .entries()
+                .stream()
                 .filter(entry -> entry.action().equals(action))
                 .map(AuditLog.Line::subject)
                 .toList();
