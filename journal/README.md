@@ -76,6 +76,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 |---|---|
 | [Values](values.md) | Encoding messages and fields |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
+| [Trusted programs](trusted-programs.md) | Why nodes have no class path, who may skip the checks, and adopting a release's vats |
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
 | [Saved collections](saved-collections.md) | A list of classes, and why views still need the JDK's private fields |
 | [Unreadable results](unreadable-results.md) | Parking a step alone, in place of guessing whose fault a value is |

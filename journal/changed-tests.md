@@ -447,3 +447,11 @@ Each was read by a model that did not write it.
 
 `RestoreRulesTest` now demands the refusal of a token that could administer in the backup, which it had demanded be taken. `BackupIT` restores with a new token, and checks that the old one is refused by the restore and by the cluster.
 That refusal, and no longer `SessionEnded`, is now what ends the old cluster's client.
+## The end of class-path programs
+
+| Change | Why |
+|---|---|
+| `ClassPathProgramTest` and `ClassPathIT` became `TrustedProgramTest` and `TrustedProgramIT`. Five cases of wider limits went, and two that meet the usual limits came. | Trusted code has a deployed turn's limits. |
+| There and in `FullHeapTest`, a hoarding turn ends at its allowance, and not at half of the heap. `HeapBlameTest` makes its garbage while reading a saved value. | Only such a read may still pass the allowance. |
+| The class-path cases of `VersionsTest` and `SleepingObjectsTest` became `AdoptedObjectsTest`. Two objects that used to run are parked. | Their values would be guesses. |
+| The saved folders are opened with no class path, and adopted. Tests on real nodes deploy their vats. | That is what users must do. |

@@ -6,7 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Upgrades | On the class path, a migration can leave a field zero that only the constructor sets. |
 | Moves | A move's frames may still be leaving the target's gate when their source is abandoned, and meet a half-dropped copy. |
 
 ## Security

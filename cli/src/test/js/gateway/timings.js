@@ -1,4 +1,4 @@
-// Times calls through the gateway. It needs the vats of Player.createRing, and the variables of `vatline env`.
+// Times calls through the gateway. It needs the vats of Players.createRing, and the variables of `vatline env`.
 // Words choose the timings by name. DELAY_MILLIS delays all that goes to and from the node by that much.
 import { once } from "node:events";
 import { Agent, request } from "node:https";

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param className a {@link Durable} class
  * @param arguments for its constructor. They can contain references and promises.
- * @param program a deployed program. If null: the creating vat's own, or for a client the nodes' class path.
+ * @param program a deployed program. If null: the creating vat's own. A client must name one, except in the test kit.
  */
 public record Blueprint(
         String className, List<?> arguments, @Nullable String program, Placement placement) {

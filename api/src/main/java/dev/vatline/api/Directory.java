@@ -7,7 +7,7 @@ import java.util.List;
  * travel behind the request, with no round trip.
  */
 public interface Directory {
-    /** One named vat. Its program is empty if its classes are on the nodes' class path. */
+    /** One named vat. Its program is empty if it runs from a test's class path, or waits to be adopted. */
     record Entry(String name, String program, String className, int kernel, String region) {}
 
     /** Fails with {@code NoSuchVat} if the name is free. */

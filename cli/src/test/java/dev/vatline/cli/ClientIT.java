@@ -1,9 +1,9 @@
 package dev.vatline.cli;
 
+import static dev.vatline.bench.load.BundledProgram.BENCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -51,7 +51,7 @@ class ClientIT {
     private final Counter counter = client.create(
             "counter-" + vats++,
             Counter.class,
-            Blueprint.of(Counter.Saved.class).onKernel(1));
+            BENCH.blueprint(Counter.Saved.class).onKernel(1));
 
     interface Relay extends Remote {
         Promise<Long> relay();
@@ -60,6 +60,9 @@ class ClientIT {
     @BeforeAll
     static void start() {
         cluster = LocalCluster.start(ClusterPlan.of(3));
+        try (Client deployer = Client.connect(cluster.operatorOptions())) {
+            BENCH.deploy(deployer);
+        }
     }
 
     @AfterAll
@@ -219,7 +222,7 @@ class ClientIT {
     @Test
     void callbacksThatWaitForRoomOrForASaveStayInOrder() {
         try (Client narrow = Client.connect(cluster.clientOptions("eu").withUnsavedBytes(1))) {
-            Counter paced = narrow.create("paced", Counter.class, Blueprint.of(Counter.Saved.class));
+            Counter paced = narrow.create("paced", Counter.class, BENCH.blueprint(Counter.Saved.class));
             List<Integer> steps = new CopyOnWriteArrayList<>();
             List<CompletableFuture<Void>> callbacks = new ArrayList<>();
             List<Resolver<Long>> resolvers = new ArrayList<>();

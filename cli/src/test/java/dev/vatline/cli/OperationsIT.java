@@ -1,9 +1,9 @@
 package dev.vatline.cli;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.Ports;
@@ -64,8 +64,9 @@ class OperationsIT {
         assertThat(operate("token", "create", "teller", file("teller.token"), "--names", "bank*"))
                 .contains("Created");
         try (Client admin = connect("admin.token")) {
-            admin.await(
-                    admin.create("bank", Bank.class, Blueprint.of(Branch.class).onKernel(1)));
+            EXAMPLES.deploy(admin);
+            admin.await(admin.create(
+                    "bank", Bank.class, EXAMPLES.blueprint(Branch.class).onKernel(1)));
         }
         try (Client teller = connect("teller.token")) {
             Account account = teller.lookup("bank", Bank.class).open("ann");

@@ -27,6 +27,10 @@ import java.util.stream.Collectors;
  */
 record ClusterFiles(Path folder) {
     private static final String FORMAT = "vatline local cluster 1\n";
+    /** A local cluster's token is on the same disk as its nodes' keys, so trusted code gives its holder nothing new. */
+    private static final String ALLOW_TRUSTED = "allow_trusted = true";
+
+    /** Ends the line in which earlier releases listed the class path's jars. */
     private static final String PROGRAMS_MARK =
             " # Each `vatline cluster up` sets this line, unless this comment is gone.";
 
@@ -117,7 +121,7 @@ record ClusterFiles(Path folder) {
             reserveWebPort(node.name());
             Path config = config(node.name());
             if (Files.exists(config)) {
-                setPrograms(plan, config);
+                replaceClassPath(config);
             } else {
                 Files.writeString(config, own(plan, node.name()) + plan.settings() + "\n" + founding);
             }
@@ -179,23 +183,12 @@ record ClusterFiles(Path folder) {
     }
 
     /** The rest of the file is its user's to edit. */
-    private static void setPrograms(ClusterPlan plan, Path config) throws IOException {
-        List<String> lines = Files.readAllLines(config);
-        if (!plan.programs().isEmpty() && lines.stream().noneMatch(line -> line.endsWith(PROGRAMS_MARK))) {
-            throw new IllegalStateException(config
-                    + " has its own list of programs: add the jars there, or delete the file to have it written anew");
-        }
+    private static void replaceClassPath(Path config) throws IOException {
         Files.write(
                 config,
-                lines.stream()
-                        .map(line -> line.endsWith(PROGRAMS_MARK) ? programsLine(plan) : line)
+                Files.readAllLines(config).stream()
+                        .map(line -> line.endsWith(PROGRAMS_MARK) ? ALLOW_TRUSTED : line)
                         .toList());
-    }
-
-    private static String programsLine(ClusterPlan plan) {
-        return plan.programs().stream()
-                .map(jar -> quoted(jar.toString()))
-                .collect(Collectors.joining(", ", "programs = [", "]" + PROGRAMS_MARK));
     }
 
     private String own(ClusterPlan plan, String name) {
@@ -213,7 +206,7 @@ record ClusterFiles(Path folder) {
                 [web]
                 listen = "%3$s"
 
-                """.formatted(name, programsLine(plan), webAddress(name));
+                """.formatted(name, ALLOW_TRUSTED, webAddress(name));
     }
 
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {

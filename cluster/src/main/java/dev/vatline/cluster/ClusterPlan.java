@@ -4,8 +4,6 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -35,7 +33,7 @@ public final class ClusterPlan {
     private int heapMebibytes = 512;
     private String settings = "";
     private Conditions conditions = Conditions.NONE;
-    private List<Path> programs = List.of();
+
     private List<String> javaOptions = List.of();
 
     private ClusterPlan(int nodes) {
@@ -105,12 +103,6 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** Jars for each node's {@code programs} setting. */
-    public ClusterPlan programs(List<Path> jars) {
-        programs = existing(jars);
-        return this;
-    }
-
     /** For each node's JVM. They come after the usual ones, and so override them. */
     public ClusterPlan javaOptions(List<String> options) {
         javaOptions = List.copyOf(options);
@@ -150,10 +142,6 @@ public final class ClusterPlan {
 
     public String settings() {
         return settings;
-    }
-
-    public List<Path> programs() {
-        return programs;
     }
 
     public List<String> javaOptions() {
@@ -225,11 +213,6 @@ public final class ClusterPlan {
 
     private static String counted(int count, String noun) {
         return count + " " + noun + (count == 1 ? "" : "s");
-    }
-
-    private static List<Path> existing(List<Path> paths) {
-        paths.forEach(path -> require(Files.exists(path), path + " does not exist"));
-        return paths.stream().map(Path::toAbsolutePath).toList();
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -73,20 +73,25 @@ class ClusterPlanTest {
     void aUsersSettingsOutlastTheNextStart(@TempDir Path parent) throws Exception {
         Path folder = parent.resolve("cluster");
         Path config = folder.resolve("nodes/eu-1/node.toml");
-        Path jar = Files.createFile(parent.resolve("app.jar"));
-        ClusterPlan withJar = ClusterPlan.of(1).programs(List.of(jar));
+
         LocalCluster.prepare(ClusterPlan.of(1), folder).close();
         Files.writeString(config, Files.readString(config) + "[tracing]\none_in = 7\n");
 
-        LocalCluster.prepare(withJar, folder).close();
-        assertThat(ConfigFile.read(config).programs()).containsExactly(jar);
+        LocalCluster.prepare(ClusterPlan.of(1), folder).close();
         assertThat(config).content().contains("one_in = 7");
 
-        Files.writeString(config, Files.readString(config).replaceFirst(" # Each .*", ""));
+        String ofARelease = "programs = [\"app.jar\"]";
+        Files.writeString(
+                config,
+                Files.readString(config)
+                        .replace(
+                                "allow_trusted = true",
+                                ofARelease
+                                        + " # Each `vatline cluster up` sets this line, unless this comment is gone."));
+        assertThatThrownBy(() -> ConfigFile.read(config)).hasMessageContaining("deploy --trusted --adopt");
         LocalCluster.prepare(ClusterPlan.of(1), folder).close();
-        assertThat(ConfigFile.read(config).programs()).containsExactly(jar);
-        assertThatThrownBy(() -> LocalCluster.prepare(withJar, folder))
-                .hasMessageContaining("its own list of programs");
+        assertThat(ConfigFile.read(config).allowsTrusted()).isTrue();
+        assertThat(config).content().contains("one_in = 7");
     }
 
     @Test

@@ -88,7 +88,7 @@ final class Machine implements Kernel {
             hasStarted = true;
             protocol.links.resume();
             hosting.heldTurns.resume();
-            // Programs on the class path are upgraded by restarting their nodes.
+            // The system vat's code is the node's own, and a new leader may have mended it.
             hosting.parking.parkedTurns.retryAll("");
             if (Restored.take(store)) {
                 // The term that its rows name was another cluster's.

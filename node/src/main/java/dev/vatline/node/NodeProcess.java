@@ -19,15 +19,10 @@ import dev.vatline.platform.tls.Tls;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.fatal.Culprits;
-import dev.vatline.runtime.program.ClassPathProgram;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.JdkFiles;
-import dev.vatline.runtime.vat.Code;
-import java.io.UncheckedIOException;
-import java.net.MalformedURLException;
+import dev.vatline.runtime.program.ProgramCache;
 import java.net.URI;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -35,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -79,12 +75,13 @@ public final class NodeProcess implements AutoCloseable {
                 () -> Usage.ofThisProcess(
                         config.web() == null ? 0 : config.web().listen().port(), expiries),
                 new Cpu.Real());
-        Code programs = new ClassPathProgram(loaderOf(config.programs()));
+
         Tuning tuning = config.tuning()
                 .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
-        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs, culprits), bugs);
+        node = Node.start(
+                config.name(), founding, tuning, machine, map -> opener(map, config.allowsTrusted(), culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
@@ -204,29 +201,11 @@ public final class NodeProcess implements AutoCloseable {
                                 "cloud.region", config.region()));
     }
 
-    private static KernelOpener opener(Topology topology, Code programs, Culprits culprits) {
-        VatRuntime runtime = new VatRuntime(
-                topology,
-                programs,
-                Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                        .name("vatline-program-loader")
-                        .daemon()
-                        .factory()),
-                culprits,
-                new SecureRandom());
+    private static KernelOpener opener(Topology topology, boolean allowsTrusted, Culprits culprits) {
+        Executor loader = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("vatline-program-loader").daemon().factory());
+        VatRuntime runtime =
+                new VatRuntime(topology, null, new ProgramCache(loader, allowsTrusted), culprits, new SecureRandom());
         return KernelOpener.of(runtime);
-    }
-
-    private static ClassLoader loaderOf(List<Path> jars) {
-        ClassLoader own = NodeProcess.class.getClassLoader();
-        URL[] urls = new URL[jars.size()];
-        try {
-            for (int i = 0; i < urls.length; i++) {
-                urls[i] = jars.get(i).toUri().toURL();
-            }
-        } catch (MalformedURLException e) {
-            throw new UncheckedIOException(e);
-        }
-        return jars.isEmpty() ? own : new URLClassLoader("programs", urls, own);
     }
 }

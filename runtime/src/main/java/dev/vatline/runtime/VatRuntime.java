@@ -16,11 +16,12 @@ import dev.vatline.runtime.vat.OutOfMemoryRetry;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** What runs vats' code in one process. Kernels on different threads can share it. */
 public final class VatRuntime {
     private final Topology topology;
-    private final Code classPath;
+    private final @Nullable Code classPath;
     private final ProgramCache cache;
     private final Culprits culprits;
     private final Random secrets;
@@ -39,21 +40,21 @@ public final class VatRuntime {
     }
 
     /** For a simulated process, which accuses no turn itself and must be repeatable. */
-    public VatRuntime(Topology topology, Code classPath, Executor loader) {
-        this(topology, classPath, loader, new Culprits(), new Random(0));
+    public VatRuntime(Topology topology, @Nullable Code classPath, Executor loader) {
+        this(topology, classPath, new ProgramCache(loader, true), new Culprits(), new Random(0));
     }
 
     /**
      * Also gives the whole process the time zone and locale that programs see.
      *
-     * @param classPath for vats with no deployed program
-     * @param loader checks and loads new jars while turns go on. Its threads must be platform threads.
+     * @param classPath the test kit's, for vats with no deployed program. A real node has none.
      */
-    public VatRuntime(Topology topology, Code classPath, Executor loader, Culprits culprits, Random secrets) {
+    public VatRuntime(
+            Topology topology, @Nullable Code classPath, ProgramCache cache, Culprits culprits, Random secrets) {
         HostSettings.standardize();
         this.culprits = culprits;
         this.secrets = secrets;
-        this.cache = new ProgramCache(loader);
+        this.cache = cache;
         this.topology = topology;
         this.classPath = classPath;
     }

@@ -1,6 +1,6 @@
 package dev.vatline.runtime;
 
-import dev.vatline.runtime.program.ClassPathProgram;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.values.Values;
@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
-/** Times whole turns of one jar, deployed, on a node's class path or unmetered. Run its main method on the test class path. */
+/** Times whole turns of one jar, deployed, trusted or unmetered. Run its main method on the test class path. */
 public final class MeterCost {
     private static final int ROUNDS = 9;
     private static final long ROUND_NANOS = 100_000_000;
@@ -81,7 +81,8 @@ public final class MeterCost {
             Bench bench = Jars.bench(
                     switch (arguments[0]) {
                         case "deployed" -> LoadedProgram.load(jar);
-                        case "class-path" -> new ClassPathProgram(loader);
+                        case "trusted" ->
+                            LoadedProgram.load(Jar.toStore(jar, true)).codeOf("app");
                         default -> Code.of(loader);
                     });
             long app = bench.create("app.App");

@@ -12,6 +12,7 @@ import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
@@ -101,8 +102,8 @@ final class NodeStarter {
     private KernelOpener opener(Host host, Topology topology, Loop loop, long seed) {
         VatRuntime runtime = new VatRuntime(
                 topology,
-                Code.of(plan.programs),
-                load -> loop.schedule(plan.loadTime.toNanos(), load),
+                plan.programs == null ? null : Code.of(plan.programs),
+                new ProgramCache(load -> loop.schedule(plan.loadTime.toNanos(), load), true),
                 new Culprits(),
                 new Random(seed));
         logs.add(runtime.log());

@@ -42,7 +42,10 @@ public final class Plan {
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
     Function<String, LogTuning> logTuning = _ -> LogTuning.DEFAULT;
+
+    @Nullable
     ClassLoader programs = Thread.currentThread().getContextClassLoader();
+
     Opener opener = Kernel::open;
 
     @Nullable
@@ -154,6 +157,12 @@ public final class Plan {
     /** Where the classes of vats are found, if not by the thread's context class loader. */
     public Plan programs(ClassLoader loader) {
         programs = loader;
+        return this;
+    }
+
+    /** Nodes that start from now on run only deployed programs, as real ones do. */
+    public Plan withoutClassPath() {
+        programs = null;
         return this;
     }
 

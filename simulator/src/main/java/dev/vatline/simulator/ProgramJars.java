@@ -16,9 +16,22 @@ public final class ProgramJars {
 
     /** The jar or folder that a class was loaded from. */
     public static byte[] holding(Class<?> type) {
+        return read(sourceOf(type));
+    }
+
+    /** One package of the folder that a class was loaded from. */
+    public static byte[] packageOf(Class<?> type) {
         try {
-            return read(Path.of(
-                    type.getProtectionDomain().getCodeSource().getLocation().toURI()));
+            return pack(sourceOf(type), type.getPackageName().replace('.', '/'));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static Path sourceOf(Class<?> type) {
+        try {
+            return Path.of(
+                    type.getProtectionDomain().getCodeSource().getLocation().toURI());
         } catch (URISyntaxException error) {
             throw new IllegalArgumentException(error);
         }
@@ -27,16 +40,16 @@ public final class ProgramJars {
     /** A jar as it is, or a folder of classes and resources as a jar whose bytes depend only on their names and contents. */
     static byte[] read(Path jarOrFolder) {
         try {
-            return Files.isDirectory(jarOrFolder) ? pack(jarOrFolder) : Files.readAllBytes(jarOrFolder);
+            return Files.isDirectory(jarOrFolder) ? pack(jarOrFolder, "") : Files.readAllBytes(jarOrFolder);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
     }
 
-    private static byte[] pack(Path folder) throws IOException {
+    private static byte[] pack(Path folder, String part) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (ZipOutputStream jar = new ZipOutputStream(bytes);
-                Stream<Path> files = Files.walk(folder)) {
+                Stream<Path> files = Files.walk(folder.resolve(part))) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
                 ZipEntry entry = new ZipEntry(folder.relativize(file).toString());
                 entry.setTime(0);

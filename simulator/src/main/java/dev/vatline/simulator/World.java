@@ -14,6 +14,7 @@ import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
 import java.nio.file.Path;
@@ -97,12 +98,20 @@ public final class World {
      * refusal is thrown as a {@code Failure}. A blueprint chooses it with {@code fromProgram}.
      */
     public ProgramInfo deploy(String program, Path jarOrFolder) {
-        return release(program, jarOrFolder, FrontDesk.Intent.DEPLOY);
+        return deploy(program, jarOrFolder, DeployOptions.NONE);
+    }
+
+    public ProgramInfo deploy(String program, Path jarOrFolder, DeployOptions options) {
+        return release(program, jarOrFolder, FrontDesk.Intent.DEPLOY, options);
     }
 
     /** Runs until every vat of the program has switched, with whatever is in flight. */
     public ProgramInfo upgrade(String program, Path jarOrFolder) {
-        return release(program, jarOrFolder, FrontDesk.Intent.UPGRADE);
+        return upgrade(program, jarOrFolder, DeployOptions.NONE);
+    }
+
+    public ProgramInfo upgrade(String program, Path jarOrFolder, DeployOptions options) {
+        return release(program, jarOrFolder, FrontDesk.Intent.UPGRADE, options);
     }
 
     /** Returns to the version that ran before. */
@@ -115,8 +124,9 @@ public final class World {
         return fleet.logs();
     }
 
-    private ProgramInfo release(String program, Path jarOrFolder, FrontDesk.Intent intent) {
-        return administer(desk -> desk.deploy(program, ProgramJars.read(jarOrFolder), intent, Optional.empty()));
+    private ProgramInfo release(String program, Path jarOrFolder, FrontDesk.Intent intent, DeployOptions options) {
+        return administer(
+                desk -> desk.deployWith(program, ProgramJars.read(jarOrFolder), intent, Optional.empty(), options));
     }
 
     private ProgramInfo administer(Function<FrontDesk, Promise<ProgramInfo>> change) {

@@ -1,23 +1,30 @@
 package dev.vatline.simulator;
 
-import dev.vatline.kernel.Kernel;
-import dev.vatline.runtime.Topology;
-import dev.vatline.runtime.VatRuntime;
-import dev.vatline.runtime.program.ClassPathProgram;
-import java.util.List;
+import dev.vatline.client.Client;
+import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk;
+import java.util.Optional;
 
-/** One simulated node, in the region east, that loads its class path as a real node does. */
+/** One simulated node, in the region east, with one deployed program. */
 public final class MeteredWorld {
+    public static final String PROGRAM = "metered";
+
     private MeteredWorld() {}
 
-    public static World start() {
-        VatRuntime runtime = new VatRuntime(
-                Topology.fixed(List.of("east")), new ClassPathProgram(World.class.getClassLoader()), Runnable::run);
-        return World.plan()
+    public static Client clientWith(Class<?> vat, boolean isTrusted) {
+        Client client = World.plan()
                 .regions("east")
                 .nodesPerRegion(1)
                 .replicas(1)
-                .wrapKernels((id, rows, _, settings) -> Kernel.open(id, rows, runtime.programs(settings), settings))
-                .start();
+                .start()
+                .client("east");
+        client.await(client.frontDesk()
+                .deployWith(
+                        PROGRAM,
+                        ProgramJars.packageOf(vat),
+                        FrontDesk.Intent.DEPLOY,
+                        Optional.empty(),
+                        DeployOptions.NONE.trusted(isTrusted)));
+        return client;
     }
 }

@@ -54,13 +54,6 @@ final class UpCommand implements Callable<Integer> {
     private int heapMebibytes = 512;
 
     @Option(
-            names = "--program",
-            paramLabel = "JAR",
-            showDefaultValue = Visibility.NEVER,
-            description = "A trusted jar for every node to load.")
-    private List<Path> programs = new ArrayList<>();
-
-    @Option(
             names = "--java-option",
             paramLabel = "OPTION",
             showDefaultValue = Visibility.NEVER,
@@ -146,7 +139,6 @@ final class UpCommand implements Callable<Integer> {
 
     private ClusterPlan withSettings(ClusterPlan plan) {
         return plan.heapMebibytes(heapMebibytes)
-                .programs(programs)
                 .javaOptions(syncDelay.addTo(javaOptions, spec))
                 .conditions(links.applyTo(Conditions.NONE, "any", "elsewhere"));
     }

@@ -43,6 +43,10 @@ abstract class JarCommand extends Connected {
             split = ",",
             description = "What you know to be true, though it cannot be checked. A refusal gives the claim to use.")
     private List<String> vouched = new ArrayList<>();
+    // Lets a program use files, sockets, threads and static state. It gains no speed. Off, since the code can then read
+    // a node's keys. Turn it on only for your own code that the checks refuse. See journal/trusted-programs.md.
+    @Option(names = "--trusted", description = "Skip the isolation checks. Every node needs allow_trusted = true.")
+    private boolean isTrusted;
 
     @Option(names = "--check", description = "Run every check against the cluster, and change nothing.")
     private boolean onlyChecks;
@@ -50,7 +54,7 @@ abstract class JarCommand extends Connected {
     abstract FrontDesk.Intent intent();
 
     DeployOptions options() {
-        return DeployOptions.NONE.vouching(vouched);
+        return DeployOptions.NONE.vouching(vouched).trusted(isTrusted);
     }
 
     @Override

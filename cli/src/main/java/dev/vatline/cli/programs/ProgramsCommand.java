@@ -18,12 +18,13 @@ public final class ProgramsCommand extends Connected {
     }
 
     static String describe(ProgramInfo program) {
-        return "%s is at version %d of %d (%.12s)%s%s"
+        return "%s is at version %d of %d (%.12s%s)%s%s"
                 .formatted(
                         program.name(),
                         program.version(),
                         program.latestVersion(),
                         program.digest(),
+                        program.trusted() ? ", trusted" : "",
                         program.reach().isEmpty() ? "" : ", and reaches " + String.join(", ", program.reach()),
                         program.changing() ? "; a change has not yet reached every kernel" : "");
     }

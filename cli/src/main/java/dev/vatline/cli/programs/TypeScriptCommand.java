@@ -1,6 +1,7 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.gateway.typescript.TypeScript;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.vat.ObjectType;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline typescript}. */
@@ -20,9 +22,12 @@ public final class TypeScriptCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JAR", description = "The program's classes.")
     private Path jar = Path.of("");
 
+    @Option(names = "--trusted", description = "Load it as 'deploy --trusted' would. Its code may run, unchecked.")
+    private boolean isTrusted;
+
     @Override
     public Integer call() throws IOException {
-        LoadedProgram program = LoadedProgram.load(JarCommand.read(jar));
+        LoadedProgram program = LoadedProgram.load(Jar.toStore(JarCommand.read(jar), isTrusted));
         String module = TypeScript.declare(
                 program.durableTypes().stream().<Class<?>>map(ObjectType::type).toList());
         System.out.writeBytes(module.getBytes(StandardCharsets.UTF_8));

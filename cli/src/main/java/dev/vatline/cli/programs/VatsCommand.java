@@ -50,7 +50,7 @@ public final class VatsCommand extends VatSizesCommand {
         @Parameters(index = "0", paramLabel = "NAME", description = "The vat's name.")
         private String name = "";
 
-        @Parameters(index = "1", paramLabel = "PROGRAM", description = "A deployed program, or '' for the class path.")
+        @Parameters(index = "1", paramLabel = "PROGRAM", description = "A deployed program.")
         private String program = "";
 
         @Parameters(index = "2", paramLabel = "CLASS", description = "The full name of its first object's class.")

@@ -1,9 +1,9 @@
 package dev.vatline.cli.cluster;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
@@ -74,12 +74,7 @@ class BackupIT {
         }
         vatline.succeed("restore saved");
         try {
-            vatline.succeed("cluster up --program "
-                    + Path.of(Branch.class
-                            .getProtectionDomain()
-                            .getCodeSource()
-                            .getLocation()
-                            .toURI()));
+            vatline.succeed("cluster up");
             try (LocalCluster local = LocalCluster.open(folder.resolve("cluster"))) {
                 audit(local);
             }
@@ -89,10 +84,13 @@ class BackupIT {
     }
 
     private JsonNode backUpAmongPayments(Launcher vatline, LocalCluster cluster, Client client) throws Exception {
+        EXAMPLES.deploy(client);
         List<Account> accounts = new ArrayList<>();
         for (int i = 0; i < BANKS; i++) {
             accounts.add(client.await(client.create(
-                            "bank-" + i, Bank.class, Blueprint.of(Branch.class).onKernel(i))
+                            "bank-" + i,
+                            Bank.class,
+                            EXAMPLES.blueprint(Branch.class).onKernel(i))
                     .open("ann")));
             client.await(accounts.getLast().deposit(OPENING_CENTS));
         }

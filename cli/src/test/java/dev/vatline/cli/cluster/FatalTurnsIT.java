@@ -2,10 +2,10 @@ package dev.vatline.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.cli.TestPrograms;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Class-path turns that no limit can stop, on real nodes. The test restarts a node that ends, as a supervisor would. */
+/** Trusted turns that no limit can stop, on real nodes. The test restarts a node that ends, as a supervisor would. */
 @Timeout(300)
 class FatalTurnsIT {
     interface Rash extends Remote {
@@ -119,7 +119,8 @@ class FatalTurnsIT {
     }
 
     private static Rash create(Client client, String name) {
-        Rash vat = client.create(name, Rash.class, Blueprint.of(RashVat.class).onKernel(0));
+        Rash vat = client.create(
+                name, Rash.class, TestPrograms.trusted(client, RashVat.class).onKernel(0));
         client.await(vat);
         return vat;
     }

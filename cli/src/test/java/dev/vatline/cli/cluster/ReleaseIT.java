@@ -1,8 +1,8 @@
 package dev.vatline.cli.cluster;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
@@ -78,7 +78,8 @@ class ReleaseIT {
 
     private static long deposit(LocalCluster cluster) {
         try (Client client = Client.connect(cluster.clientOptions("eu"))) {
-            Bank bank = client.getOrCreate("bank", Bank.class, Blueprint.of(Branch.class));
+            EXAMPLES.deploy(client);
+            Bank bank = client.getOrCreate("bank", Bank.class, EXAMPLES.blueprint(Branch.class));
             bank.open("ann");
             return client.await(bank.account("ann").deposit(1));
         }

@@ -2,7 +2,7 @@ package dev.vatline.cli.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.api.Blueprint;
+import dev.vatline.cli.TestPrograms;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -20,9 +20,13 @@ class CyclesIT {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).settings("[tuning]\ncollect_cycles = '1s'"));
                 Client client = Client.connect(cluster.operatorOptions())) {
             Hoard ann = client.create(
-                    "ann", Hoard.class, Blueprint.of(Hoarder.class).onKernel(1));
+                    "ann",
+                    Hoard.class,
+                    TestPrograms.trusted(client, Hoarder.class).onKernel(1));
             Hoard bob = client.create(
-                    "bob", Hoard.class, Blueprint.of(Hoarder.class).onKernel(2));
+                    "bob",
+                    Hoard.class,
+                    TestPrograms.trusted(client, Hoarder.class).onKernel(2));
             ann.tangle(client.await(bob));
 
             while (!logs(cluster).contains("Collected 2 objects")) {

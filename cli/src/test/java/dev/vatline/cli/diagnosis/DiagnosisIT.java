@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.cli.TestPrograms;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
@@ -48,10 +48,10 @@ class DiagnosisIT {
         cluster = LocalCluster.start(ClusterPlan.of(3).replicas(1).heapMebibytes(1024));
         client = Client.connect(cluster.operatorOptions().named("teller").onKernel(0));
         token = cluster.operatorOptions().token();
-        ann = client.await(
-                client.create("ann", Hoard.class, Blueprint.of(Hoarder.class).onKernel(1)));
-        bob = client.await(
-                client.create("bob", Hoard.class, Blueprint.of(Hoarder.class).onKernel(2)));
+        ann = client.await(client.create(
+                "ann", Hoard.class, TestPrograms.trusted(client, Hoarder.class).onKernel(1)));
+        bob = client.await(client.create(
+                "bob", Hoard.class, TestPrograms.trusted(client, Hoarder.class).onKernel(2)));
     }
 
     @AfterEach
@@ -129,7 +129,7 @@ class DiagnosisIT {
         assertThat(run(2, "vats", "--connect", "127.0.0.1:1", "end", "ann")).contains("must come after");
         assertThat(run(1, "vats", "end", "ann")).contains("Type its name", "nothing was ended");
         assertThat(run(0, "vats", "list")).contains("ann");
-        client.await(client.create("spare", Hoard.class, Blueprint.of(Hoarder.class)));
+        client.await(client.create("spare", Hoard.class, TestPrograms.trusted(client, Hoarder.class)));
         assertThat(run(0, "vats", "end", "spare", "--yes")).contains("Ended spare");
         assertThat(run(1, "call", "bob", "dam", "--timeout", "4"))
                 .containsSubsequence("Still waiting for promise p", "Timeout");

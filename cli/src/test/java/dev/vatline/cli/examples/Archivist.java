@@ -1,6 +1,7 @@
 package dev.vatline.cli.examples;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
+
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.examples.archive.Archive;
@@ -26,7 +27,7 @@ final class Archivist {
             client.await(client.getOrCreate(
                     "till",
                     Till.class,
-                    Blueprint.of(ArchivingTill.class, archive).onKernel(1)));
+                    EXAMPLES.blueprint(ArchivingTill.class, archive).onKernel(1)));
             System.out.println("serving");
             System.out.println(client.ended().join().type());
         }

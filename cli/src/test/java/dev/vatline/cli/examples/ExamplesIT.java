@@ -1,5 +1,6 @@
 package dev.vatline.cli.examples;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -61,6 +62,9 @@ class ExamplesIT {
     @BeforeAll
     static void startCluster() {
         cluster = LocalCluster.start(ClusterPlan.of(3));
+        try (Client deployer = Client.connect(cluster.operatorOptions())) {
+            EXAMPLES.deploy(deployer);
+        }
     }
 
     @AfterAll
@@ -83,7 +87,9 @@ class ExamplesIT {
     @Test
     void reservesAndThenSettlesOrReleases() throws InterruptedException {
         Payer payer = client.create(
-                "payer", Payer.class, Blueprint.of(ReservingBank.class, 1000L).onKernel(1));
+                "payer",
+                Payer.class,
+                EXAMPLES.blueprint(ReservingBank.class, 1000L).onKernel(1));
         // The payee is a promise until the payer's node has been killed, so no answer can come before that.
         Deferred<Payee> introduction = client.newPromise();
         Payee payee = introduction.promise().as(Payee.class);
@@ -96,7 +102,7 @@ class ExamplesIT {
         cluster.leaderOf(1).restart();
 
         assertThat(client.await(tooSlow)).isEqualTo(Verdict.TIMED_OUT);
-        Blueprint reviewer = Blueprint.of(ReviewingBank.class, 300L, Duration.ofMillis(100));
+        Blueprint reviewer = EXAMPLES.blueprint(ReviewingBank.class, 300L, Duration.ofMillis(100));
         introduction.resolver().resolve(client.create("payee", Payee.class, reviewer.onKernel(2)));
         assertThat(client.await(accepted)).isEqualTo(Verdict.SETTLED);
         assertThat(client.await(tooLarge)).isEqualTo(Verdict.DECLINED);
@@ -108,7 +114,9 @@ class ExamplesIT {
     @Test
     void netsAHundredThousandRowsWhilePaymentsGoOn() throws InterruptedException {
         Clearing clearing = client.create(
-                "clearing", Clearing.class, Blueprint.of(ClearingHouse.class).onKernel(2));
+                "clearing",
+                Clearing.class,
+                EXAMPLES.blueprint(ClearingHouse.class).onKernel(2));
         Map<String, Long> expected = new TreeMap<>();
         SplittableRandom random = new SplittableRandom(1);
         for (int batch = 0; batch < 100; batch++) {

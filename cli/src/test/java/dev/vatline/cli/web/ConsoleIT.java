@@ -1,10 +1,10 @@
 package dev.vatline.cli.web;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -62,11 +62,12 @@ class ConsoleIT {
                 .conditions(Conditions.NONE.withDelayMillis(40))
                 .settings("[tracing]\ncollector = '" + collector.url() + "'"));
         try (Client client = Client.connect(cluster.operatorOptions())) {
+            EXAMPLES.deploy(client);
             List<Bank> banks = IntStream.range(0, ROUTE.size())
                     .mapToObj(hop -> client.create(
                             ROUTE.get(hop),
                             Bank.class,
-                            Blueprint.of(Branch.class).onKernel(3 + hop % 2 * 3 + hop / 2 % 3)))
+                            EXAMPLES.blueprint(Branch.class).onKernel(3 + hop % 2 * 3 + hop / 2 % 3)))
                     .toList();
             for (int hop = 1; hop < ROUTE.size(); hop++) {
                 client.await(banks.get(hop - 1).connect(ROUTE.get(hop), client.await(banks.get(hop))));

@@ -1,6 +1,7 @@
 package dev.vatline.cli.web;
 
-import dev.vatline.api.Blueprint;
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
+
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -26,8 +27,9 @@ class GatewayIT {
     static void start() {
         cluster = LocalCluster.start(ClusterPlan.of(3));
         try (Client client = Client.connect(cluster.operatorOptions())) {
-            Player.createRing(client, 3);
-            client.await(client.create("bank", Bank.class, Blueprint.of(Branch.class)));
+            Players.createRing(client, 3);
+            EXAMPLES.deploy(client);
+            client.await(client.create("bank", Bank.class, EXAMPLES.blueprint(Branch.class)));
         }
     }
 

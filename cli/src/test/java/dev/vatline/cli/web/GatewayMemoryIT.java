@@ -16,7 +16,7 @@ class GatewayMemoryIT {
                 ClusterPlan.of(1).replicas(1).heapMebibytes(512).javaOptions(List.of("-XX:ActiveProcessorCount=8"));
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
-                Player.createRing(client, 1);
+                Players.createRing(client, 1);
             }
             Scripts.run(cluster, "gateway/large-results.test.js");
         }
@@ -27,7 +27,7 @@ class GatewayMemoryIT {
         try (LocalCluster cluster =
                 LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(256))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
-                Player.createRing(client, 1);
+                Players.createRing(client, 1);
             }
             Scripts.run(cluster, "gateway/too-large.test.js");
         }
@@ -38,7 +38,7 @@ class GatewayMemoryIT {
         try (LocalCluster cluster =
                 LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(128))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
-                Player.createRing(client, 1);
+                Players.createRing(client, 1);
             }
             Scripts.run(cluster, "gateway/unreadable.test.js");
         }
@@ -48,7 +48,7 @@ class GatewayMemoryIT {
     void sessionsStayWithinTheirBudgets() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {
-                Player.createRing(client, 3);
+                Players.createRing(client, 3);
             }
             Scripts.run(cluster, "gateway/memory.test.js");
             String others = cluster.nodes().stream()

@@ -1,13 +1,11 @@
 package dev.vatline.cli.web;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Resolver;
-import dev.vatline.client.Client;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,14 +21,6 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
 
     Player(String nextVat) {
         this.nextVat = nextVat;
-    }
-
-    /** Creates play-0, play-1 and so on, one on each kernel, each with the next as its neighbour. */
-    static void createRing(Client client, int kernels) {
-        for (int kernel = 0; kernel < kernels; kernel++) {
-            Blueprint player = Blueprint.of(Player.class, "play-" + (kernel + 1) % kernels);
-            client.await(client.create("play-" + kernel, Playground.class, player.onKernel(kernel)));
-        }
     }
 
     @Override

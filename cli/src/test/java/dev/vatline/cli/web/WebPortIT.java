@@ -49,7 +49,7 @@ class WebPortIT {
     static void start() throws Exception {
         cluster = LocalCluster.start(ClusterPlan.of(3));
         try (Client client = Client.connect(cluster.operatorOptions())) {
-            Player.createRing(client, 3);
+            Players.createRing(client, 3);
         }
         KeyStore trusted = KeyStore.getInstance("JKS");
         trusted.load(null, null);

@@ -85,7 +85,7 @@ public final class Turns {
         if (!protocol.homes.versionOf(vat.id).isEmpty()) {
             reviewVersion(vat);
         }
-        return vat.program.isEmpty() || programs.isReady(outsideTurn(vat));
+        return !runsAProgram(vat) || programs.isReady(outsideTurn(vat));
     }
 
     private void reviewVersion(Vat vat) {
@@ -97,7 +97,11 @@ public final class Turns {
     }
 
     public String versionOf(Vat vat) {
-        return vat.program.isEmpty() ? "" : programs.versionOf(outsideTurn(vat));
+        return runsAProgram(vat) ? programs.versionOf(outsideTurn(vat)) : "";
+    }
+
+    private static boolean runsAProgram(Vat vat) {
+        return !vat.isSession && !Names.isSystemVat(vat.id);
     }
 
     @Nullable

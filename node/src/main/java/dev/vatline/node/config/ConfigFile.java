@@ -52,6 +52,7 @@ public final class ConfigFile {
                 "region",
                 "threads",
                 "programs",
+                "allow_trusted",
                 "conditions",
                 "tls",
                 "web",
@@ -59,6 +60,11 @@ public final class ConfigFile {
                 "cluster",
                 "limits",
                 "tuning");
+        if (top.hasItems("programs")) {
+            throw top.mistake(
+                    "programs",
+                    "is gone: put allow_trusted = true in its place, start the nodes, and run `vatline deploy --trusted --adopt JAR`");
+        }
         String name = top.label("name");
         Charter founding = founding(top);
         Member founder = founding.map().named(name);
@@ -80,10 +86,10 @@ public final class ConfigFile {
                 listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
-                // Class-path jars are not checked, so they can do what a deployed program may not. No gain in speed was
-                // found: a simple turn takes 1.5 µs against 1.4. Off, since they are trusted with the whole node. Name
-                // one only for your own code that deploy refuses. See journal/isolation.md.
-                top.readableFiles("programs"),
+                // Lets `deploy --trusted` run code that the isolation checks refuse. It gains no speed. Off, since any
+                // administrator could then read this node's keys and files. Turn it on only for your own code that
+                // cannot pass those checks. See journal/trusted-programs.md.
+                top.flag("allow_trusted", false),
                 // Injects delay, loss and partitions, so that one machine can stand in for regions: 80 ms measured
                 // 80.13. Off, since it only harms real traffic. Turn it on for tests. See journal/injected-faults.md.
                 top.has("conditions") ? top.path("conditions") : null,

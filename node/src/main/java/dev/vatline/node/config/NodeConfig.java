@@ -8,7 +8,6 @@ import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's configuration file, checked. Every path is absolute.
  *
- * @param programs jars of programs to have built in, beside those that are deployed
+ * @param allowsTrusted whether it runs programs that were deployed without the isolation checks
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
@@ -29,7 +28,7 @@ public record NodeConfig(
         Address listen,
         Path data,
         int threads,
-        List<Path> programs,
+        boolean allowsTrusted,
         @Nullable Path conditions,
         TlsFiles tls,
         @Nullable Web web,

@@ -164,16 +164,8 @@ final class Section {
         return readable(key, path(key));
     }
 
-    List<Path> readableFiles(String key) {
-        List<Path> files = new ArrayList<>();
-        for (Object item :
-                has(key) ? value(key, TomlArray.class, "a list of paths").toList() : List.of()) {
-            if (!(item instanceof String name)) {
-                throw mistake(key, "must be a list of paths in quotes");
-            }
-            files.add(readable(key, resolve(key, name)));
-        }
-        return files;
+    boolean hasItems(String key) {
+        return has(key) && !value(key, TomlArray.class, "a list").isEmpty();
     }
 
     ConfigException mistake(String key, String what) {

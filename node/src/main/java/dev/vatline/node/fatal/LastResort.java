@@ -88,7 +88,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         blame(Thread.currentThread(), bug).forEach(LastResort::report);
     }
 
-    /** What to run when the process is told to exit, which a class-path turn can do too. */
+    /** What to run when the process is told to exit, which a trusted turn can do too. */
     public Runnable before(Runnable stop) {
         return () -> {
             haltIfTurnIsExiting();
@@ -172,7 +172,7 @@ public final class LastResort implements Thread.UncaughtExceptionHandler {
         return accusations;
     }
 
-    /** An error on a thread that a class-path program started is only logged. This never throws. */
+    /** An error on a thread that a trusted program started is only logged. This never throws. */
     private boolean isSurvivable(Thread thread, Throwable failure) {
         try {
             if (isOwn(thread)) {

@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -46,6 +47,15 @@ public interface Host extends FrontDesk {
 
     /** At the kernel that a vat is about to move to. */
     Promise<Void> prepareFor(String program);
+
+    /** The same for an adopted vat. That kernel may be newer than the adoption. */
+    Promise<Void> prepareForAdopted(AdoptedClasses classes);
+
+    /** At every kernel. The result is what that kernel was told first. */
+    Promise<AdoptedClasses> adopt(AdoptedClasses classes);
+
+    /** At the name's shard: as {@link #register}, for an order that names no program and is from no class-path vat. */
+    Remote registerAdopted(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
 
     /** At the kernel that has the vat. */
     Promise<Void> dispatch(Remote root, int kernel);

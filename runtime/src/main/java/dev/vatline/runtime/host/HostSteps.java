@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
@@ -100,6 +101,16 @@ interface HostSteps {
             Optional<DeployOptions> options);
 
     Promise<Void> checkReleaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<DeployOptions> options);
+
+    Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released);
+
+    Promise<ProgramInfo> adoptEverywhere(Promise<AdoptedClasses> agreed, ProgramInfo program);
+
+    Promise<ProgramInfo> adoptedEverywhere(List<Promise<AdoptedClasses>> parts, ProgramInfo program);
+
+    Promise<AdoptedClasses> adoptFetched(AdoptedClasses classes, Promise<Void> fetch);
+
+    Promise<Void> preparedForAdopted(Promise<AdoptedClasses> adopted);
 
     Promise<ProgramInfo> revertNow(String program, Optional<Integer> version);
 

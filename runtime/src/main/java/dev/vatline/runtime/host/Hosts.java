@@ -4,6 +4,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
@@ -17,7 +18,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's hosts, as one of them sees them during a turn. */
-public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
+public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime, KernelPrograms programs) {
+    /** The program that runs a vat which was made with this one. */
+    String programOf(String madeWith) {
+        return programs.programOf(madeWith, scope.delivery());
+    }
+
+    @Nullable
+    AdoptedClasses adopter() {
+        return programs.adopter(scope.delivery());
+    }
+
     int ownKernel() {
         return Names.maker(scope.delivery().object());
     }

@@ -9,6 +9,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
@@ -18,6 +19,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +39,7 @@ public final class KernelPrograms implements Programs {
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
     private final Topology topology;
-    private final Code classPath;
+    private final @Nullable Code classPath;
     private final ProgramCache cache;
     private final Duration keyLifetime;
     private final LongSupplier secrets;
@@ -49,8 +51,14 @@ public final class KernelPrograms implements Programs {
     /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
     private final Map<String, String> wanted = new HashMap<>();
 
+    private @Nullable AdoptedClasses adopter;
+
     public KernelPrograms(
-            Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime, LongSupplier secrets) {
+            Topology topology,
+            @Nullable Code classPath,
+            ProgramCache cache,
+            Duration keyLifetime,
+            LongSupplier secrets) {
         this.secrets = secrets;
 
         this.topology = topology;
@@ -66,17 +74,19 @@ public final class KernelPrograms implements Programs {
             return new TurnRunner(scope, HOST_CODE)
                     .runHost(
                             SystemObject.class,
-                            host -> host.prepare(new Hosts(scope, topology, keyLifetime), this),
+                            host -> host.prepare(new Hosts(scope, topology, keyLifetime, this), this),
                             directories);
         }
-        if (delivery.program().isEmpty()) {
+        if (classPath != null && delivery.program().isEmpty()) {
             return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
         }
         try {
             return runDeployed(delivery);
         } catch (ProgramRefused error) {
-            // It passed where it was deployed, so this node differs from that one, or an initializer is erratic.
-            return TurnRunner.unreadable(new TurnScope(delivery), Outcomes.notRun(error, "vat " + delivery.vatName()));
+            // Nothing has adopted the vat, or this node refuses a jar that passed where it was deployed.
+            Outcome.Failure why = Outcomes.notRun(error, "vat " + delivery.vatName());
+            TurnScope scope = new TurnScope(delivery);
+            return programOf(delivery).isEmpty() ? TurnRunner.parked(scope, why) : TurnRunner.unreadable(scope, why);
         }
     }
 
@@ -92,8 +102,9 @@ public final class KernelPrograms implements Programs {
 
     @Override
     public boolean isReady(Delivery vat) {
-        return installed.containsKey(vat.program())
-                || !cache.isLoading(wanted.computeIfAbsent(vat.program(), _ -> startLoading(vat)));
+        return programOf(vat).isEmpty()
+                || installed.containsKey(programOf(vat))
+                || !cache.isLoading(wanted.computeIfAbsent(programOf(vat), _ -> startLoading(vat)));
     }
 
     @Override
@@ -127,6 +138,27 @@ public final class KernelPrograms implements Programs {
     @Override
     public long newSecret() {
         return secrets.getAsLong();
+    }
+
+    boolean hasClassPath() {
+        return classPath != null;
+    }
+
+    /** Null until a program has adopted the vats that name none. It never changes after that. */
+    @Nullable
+    AdoptedClasses adopter(Delivery delivery) {
+        if (adopter == null && classPath == null) {
+            adopter = (AdoptedClasses) findHostRow("adopters", Adopting.NO_PROGRAM, delivery);
+        }
+        return adopter;
+    }
+
+    String programOf(String madeWith, Delivery delivery) {
+        return madeWith.isEmpty() && adopter(delivery) instanceof AdoptedClasses classes ? classes.program() : madeWith;
+    }
+
+    private String programOf(Delivery vat) {
+        return programOf(vat.program(), vat);
     }
 
     ProgramCache cache() {
@@ -179,15 +211,18 @@ public final class KernelPrograms implements Programs {
 
     private TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
         return new TurnRunner(
-                new TurnScope(delivery).doubting(installation.doubtful()), jar.codeOf(delivery.program()));
+                new TurnScope(delivery)
+                        .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
+                        .doubting(installation.doubtful()),
+                jar.codeOf(programOf(delivery)));
     }
 
     private Installed installed(Delivery delivery) {
-        Installed program = installed.get(delivery.program());
+        Installed program = installed.get(programOf(delivery));
         if (program == null) {
             Installation installation = installation(delivery);
             program = new Installed(installation, load(installation.current(), delivery));
-            installed.put(delivery.program(), program);
+            installed.put(programOf(delivery), program);
         }
         return program;
     }
@@ -196,18 +231,22 @@ public final class KernelPrograms implements Programs {
         return cache.get(digest, () -> jar(digest, delivery));
     }
 
-    private static Installation installation(Delivery delivery) {
-        return (Installation) hostRow("installed", delivery.program(), delivery);
+    private Installation installation(Delivery delivery) {
+        if (programOf(delivery).isEmpty()) {
+            throw new ProgramRefused(
+                    "nodes no longer run vats from their class path: run `vatline deploy --trusted --adopt JAR`");
+        }
+        return (Installation) hostRow("installed", programOf(delivery), delivery);
     }
 
-    private static byte[] jar(String digest, Delivery delivery) {
+    private byte[] jar(String digest, Delivery delivery) {
         return (byte[]) hostRow("jars", digest, delivery);
     }
 
-    private static Object hostRow(String table, String key, Delivery delivery) {
+    private Object hostRow(String table, String key, Delivery delivery) {
         Object row = findHostRow(table, key, delivery);
         if (row == null) {
-            throw new ProgramRefused("this kernel does not have the program " + delivery.program());
+            throw new ProgramRefused("this kernel does not have the program " + programOf(delivery));
         }
         return row;
     }
@@ -221,7 +260,6 @@ public final class KernelPrograms implements Programs {
     }
 
     private Directory directory(TurnScope scope) {
-        return new HostDirectory(
-                scope, scope.delivery().birthKernel(), scope.delivery().program());
+        return new HostDirectory(scope, scope.delivery().birthKernel(), programOf(scope.delivery()));
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
  * The named vats that a vat may look up, create, list and end: those of its own program, and those that the program was
  * deployed to reach.
  *
- * @param program empty for a client or a program on the class path, which this does not limit
+ * @param program empty for a client or a vat on the test kit's class path, which this does not limit
  */
 public record Reach(String program, List<String> names) {
     static final Reach UNLIMITED = new Reach("", List.of());

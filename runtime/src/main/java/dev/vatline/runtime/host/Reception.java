@@ -73,6 +73,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
         Optional<Promise<Integer>> beside =
                 order.beside().map(neighbour -> hosts().shardOf(neighbour).locate(neighbour));
+        if ((grant != null || !caller.isEmpty())
+                && order.program().isEmpty()
+                && !hosts().programs().hasClassPath()) {
+            return hosts().shardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
+        }
         return hosts().shardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
     }
 
@@ -200,6 +205,10 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options) {
         requireAdministrator("deploy programs");
         Refusals.checkName("program", program);
+        if (options.adopts() && reach.isPresent()) {
+            throw new Refusal(
+                    "adopted vats reach every vat, as they did on the class path: narrow that in a second deploy");
+        }
         String detail = "sha256 " + Jar.digest(jar)
                 + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
                 + options.describe() + reach.map(names -> ", reaching " + names).orElse("");

@@ -10,6 +10,7 @@ import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.program.Vouches;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -69,7 +70,10 @@ record Registry(
         Optional<Schema> schema = check(name, jar, intent, options);
         String digest = Jar.digest(jar);
         Registration before = programs.get(name);
-        List<String> names = List.copyOf(reach.orElse(before == null ? List.of() : before.reach()));
+        // Nothing limited the reach of the class path's vats.
+        List<String> first = options.adopts() ? List.of("*") : List.of();
+        List<String> names = List.copyOf(
+                reach.orElse(before == null || (options.adopts() && hosts.adopter() == null) ? first : before.reach()));
         if (before != null && schema.isEmpty()) {
             return change(name, before, before.digests(), before.current(), names);
         }
@@ -259,6 +263,12 @@ record Registry(
         }
     }
 
+    AdoptedClasses classesOf(ProgramInfo program) {
+        String digest = program.digest();
+        return AdoptedClasses.of(
+                program.name(), cache.get(digest, () -> jar(digest).getFirst()).durableTypes());
+    }
+
     List<ProgramInfo> list() {
         return programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
                 .map(row -> info(row.key()).get())
@@ -331,6 +341,7 @@ record Registry(
                 at.current(),
                 at.digests().size(),
                 at.digest(at.current()),
+                Jar.isTrusted(at.digest(at.current())),
                 (int) liveKernels(at).count(),
                 at.changing(),
                 at.reach()));

@@ -6,6 +6,7 @@ import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery.Resident;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.values.References;
 import dev.vatline.wire.Act;
@@ -74,6 +75,13 @@ record Relisting(
             if (heir >= 0 && program.value().staged().isPresent()) {
                 fetches.add(hosts.at(heir).subscribe(program.key(), hosts.ownKernel()));
             }
+        }
+        if (hosts.adopter() instanceof AdoptedClasses adopter) {
+            // An heir may be newer than the adoption.
+            heirs.stream()
+                    .filter(heir -> heir >= 0)
+                    .distinct()
+                    .forEach(heir -> fetches.add(hosts.at(heir).prepareForAdopted(adopter)));
         }
         return fetches.isEmpty()
                 ? Promise.of(List.of())

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Act;
 import java.time.Duration;
@@ -63,7 +64,9 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         if (!isEvicted) {
             check(move, vat, source, target);
         }
-        Promise<Void> prepared = hosts.at(target).prepareFor(vat.program());
+        Promise<Void> prepared = vat.program().isEmpty() && hosts.adopter() instanceof AdoptedClasses adopter
+                ? hosts.at(target).prepareForAdopted(adopter)
+                : hosts.at(target).prepareFor(vat.program());
         Promise<Directory.Entry> result =
                 waits.after(List.of(prepared), PATIENCE).sendVat(move.name(), target, prepared);
         shard.moves().put(move.name(), result);

@@ -77,7 +77,7 @@ record Shard(
             }
             throw new Refusals.VatExists(order.name());
         }
-        reach.check(order.name(), order.program());
+        reach.check(order.name(), hosts.programOf(order.program()));
         if (order.beside().equals(Optional.of(order.name()))) {
             throw new Refusals.NoSuchVat(order.name());
         }
@@ -165,7 +165,8 @@ record Shard(
 
     Directory.Entry entry(String name, Listing vat) {
         int kernel = hosts.kernelOf(vat);
-        return new Directory.Entry(name, vat.program(), vat.className(), kernel, hosts.regionOf(kernel));
+        return new Directory.Entry(
+                name, hosts.programOf(vat.program()), vat.className(), kernel, hosts.regionOf(kernel));
     }
 
     Promise<Integer> locate(String name) {
@@ -244,7 +245,7 @@ record Shard(
         if (listing == null) {
             throw new Refusals.NoSuchVat(name);
         }
-        reach.check(name, listing.program());
+        reach.check(name, hosts.programOf(listing.program()));
         return listing;
     }
 }

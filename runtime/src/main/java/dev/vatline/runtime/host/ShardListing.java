@@ -81,7 +81,8 @@ record ShardListing(
             if (isWithin(row.key(), last) && !waiting.contains(row.key())) {
                 if (!shard.isBuilt(row.value().root())) {
                     waiting.add(row.key());
-                } else if (reach.covers(row.key(), row.value().program())) {
+                } else if (reach.covers(
+                        row.key(), shard.hosts().programOf(row.value().program()))) {
                     entries.add(shard.entry(row.key(), row.value()));
                 }
             }

@@ -6,7 +6,9 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
@@ -76,6 +78,8 @@ public final class SystemObject extends Reception {
 
     /** For each key whose call has failed: whether a caller has been given that. */
     private final Table<KeyedCalls.Key, Boolean> failuresShown = table();
+
+    private final Table<String, AdoptedClasses> adopters = table();
 
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
@@ -306,6 +310,7 @@ public final class SystemObject extends Reception {
             Optional<Set<String>> doubtful) {
         builder().install(program, new Installation(current, staged, reach, doubtful), sent);
         kernelPrograms.forget(program);
+        adopting().retryParked(program);
         return sent.isEmpty() ? Promise.done() : loading().start(sent, List.of());
     }
 
@@ -469,12 +474,16 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<ProgramInfo> release(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
-        return whenReady(program, jar, steps -> steps.releaseNow(program, jar, intent, reach, options));
+        byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
+        Promise<ProgramInfo> released =
+                whenReady(program, stored, steps -> steps.releaseNow(program, stored, intent, reach, options));
+        return options.orElse(DeployOptions.NONE).adopts() ? after(released).adoptReleased(released) : released;
     }
 
     @Override
     public Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
-        return whenReady(program, jar, steps -> steps.checkReleaseNow(program, jar, intent, options));
+        byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
+        return whenReady(program, stored, steps -> steps.checkReleaseNow(program, stored, intent, options));
     }
 
     @Override
@@ -487,6 +496,55 @@ public final class SystemObject extends Reception {
     public Promise<ProgramInfo> releaseNow(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
         return registry().release(program, jar, intent, reach, options.orElse(DeployOptions.NONE));
+    }
+
+    @Override
+    public Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released) {
+        return released.succeeded() ? adopting().start(registry().classesOf(released.get()), released.get()) : released;
+    }
+
+    @Override
+    public Promise<ProgramInfo> adoptEverywhere(Promise<AdoptedClasses> agreed, ProgramInfo program) {
+        return adopting().everywhere(agreed.get(), program);
+    }
+
+    @Override
+    public Promise<ProgramInfo> adoptedEverywhere(List<Promise<AdoptedClasses>> parts, ProgramInfo program) {
+        parts.forEach(Promise::get);
+        return Promise.of(program);
+    }
+
+    @Override
+    public Promise<AdoptedClasses> adopt(AdoptedClasses classes) {
+        Promise<Void> fetch = builder().prepareFor(classes.program());
+        return after(fetch).adoptFetched(classes, fetch);
+    }
+
+    @Override
+    public Promise<AdoptedClasses> adoptFetched(AdoptedClasses classes, Promise<Void> fetch) {
+        fetch.get();
+        return Promise.of(adopting().keep(classes));
+    }
+
+    @Override
+    public Promise<Void> prepareForAdopted(AdoptedClasses classes) {
+        Promise<AdoptedClasses> adopted = adopt(classes);
+        return after(adopted).preparedForAdopted(adopted);
+    }
+
+    @Override
+    public Promise<Void> preparedForAdopted(Promise<AdoptedClasses> adopted) {
+        adopted.get();
+        return Promise.done();
+    }
+
+    @Override
+    public Remote registerAdopted(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        requireHost();
+        if (hosts.adopter() == null && !vats.containsKey(order.name())) {
+            throw new Refusal("the blueprint names no program: deploy its class, and choose that with fromProgram");
+        }
+        return register(order, mayExist, reach, beside);
     }
 
     @Override
@@ -660,6 +718,18 @@ public final class SystemObject extends Reception {
 
     private Relocation relocation() {
         return new Relocation(shard(), hosts, this::waitFor);
+    }
+
+    private byte[] toStore(String program, byte[] jar, DeployOptions options) {
+        requireHost();
+        if (options.adopts()) {
+            adopting().requireNoRival(program);
+        }
+        return Jar.toStore(jar, options.trusted());
+    }
+
+    private Adopting adopting() {
+        return new Adopting(adopters, hosts, this::waitFor);
     }
 
     private Builder builder() {

@@ -1,5 +1,7 @@
 package dev.vatline.runtime.program;
 
+import java.util.regex.Pattern;
+
 /**
  * A class whose initializer ran out of stack or heap stays broken until the process ends. {@link Headroom} prevents that
  * under a program's own calls, but not where the JDK only calls itself, as when it hashes nested lists. If the class is the JDK's or the
@@ -8,6 +10,10 @@ package dev.vatline.runtime.program;
 final class BrokenClasses {
     private static final String PREFIX = "Could not initialize class ";
     private static final int MAX_CAUSES = 8;
+
+    /** The node's classes that a turn can come to use. */
+    private static final Pattern OF_THE_NODE = Pattern.compile(
+            "(dev\\.vatline\\.(api|base|client|kernel|runtime|values|wire)|io\\.netty|org\\.(rocksdb|slf4j))\\.");
 
     private BrokenClasses() {}
 
@@ -37,7 +43,7 @@ final class BrokenClasses {
     private static boolean isBroken(String name) {
         try {
             Class<?> type = Class.forName(name, false, BrokenClasses.class.getClassLoader());
-            if (type.getModule().isNamed() || ClassPathLoader.isShared(name)) {
+            if (type.getModule().isNamed() || OF_THE_NODE.matcher(name).lookingAt()) {
                 Class.forName(name, true, type.getClassLoader());
             }
             return false;

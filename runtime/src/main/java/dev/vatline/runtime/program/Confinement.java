@@ -26,7 +26,7 @@ import java.util.Map;
 
 /**
  * Rewrites one class, so that a use which {@link LibraryRules} refuses throws when it is reached. Other calls get one of
- * the {@link Guards} before them, or one of the {@link Substitutes} in their place.
+ * the {@link Guards} before them, or one of the {@link Substitutes} in their place. A trusted program only gets its loggers so.
  */
 final class Confinement {
     private static final ClassDesc GUARDS = ClassDesc.of(Guards.class.getName());
@@ -53,11 +53,7 @@ final class Confinement {
         for (PoolEntry entry : model.constantPool()) {
             if (entry instanceof MemberRefEntry member) {
                 String owner = jar.ownerOutside(member);
-                if (owner != null
-                        && !isFree(
-                                owner,
-                                member.name().stringValue(),
-                                member.type().stringValue())) {
+                if (owner != null && needsChange(owner, member)) {
                     owners.put(member, owner);
                 }
             }
@@ -71,6 +67,21 @@ final class Confinement {
                 model,
                 withoutFinalizer.andThen(
                         ClassTransform.transformingMethodBodies((out, element) -> rewrite(model, element, out)))));
+    }
+
+    private boolean needsChange(String owner, MemberRefEntry member) {
+        String name = member.name().stringValue();
+        return jar.isTrusted()
+                ? isLogging(owner, name, member.type().stringValue())
+                : !isFree(owner, name, member.type().stringValue());
+    }
+
+    /** A logger with a resource bundle has no substitute. */
+    private static boolean isLogging(String owner, String name, String descriptor) {
+        return Substitutes.covers(owner, name)
+                && (owner.equals("org/slf4j/MDC")
+                        || (name.equals("getLogger")
+                                && MethodTypeDesc.ofDescriptor(descriptor).parameterCount() == 1));
     }
 
     static boolean isFinalizer(MethodModel method) {

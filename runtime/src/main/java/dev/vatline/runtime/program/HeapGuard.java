@@ -5,7 +5,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
 
-/** Tells whether a class-path turn that has allocated a lot may go on. It may while half of the heap stays free. */
+/** Tells whether a turn that is reading a large saved value may go on. It may while half of the heap stays free. */
 final class HeapGuard {
     private static final long MAX_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 2;
 

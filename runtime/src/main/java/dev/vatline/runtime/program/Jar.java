@@ -9,10 +9,12 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.Map;
@@ -21,12 +23,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /**
  * Reads a program out of a jar: its durable classes and conversions, the classes that they mention, its libraries and its
- * resources. Its other classes are never loaded.
+ * resources. Its other classes are never loaded, unless it is trusted.
  */
 public final class Jar {
     /** It must fit in one message, also on a node with a small heap. */
@@ -40,20 +43,66 @@ public final class Jar {
     private static final Pattern LIBRARY = Pattern.compile("META-INF/lib/[^/]+\\.jar");
     private static final String CONVERSIONS = "META-INF/services/" + Conversion.class.getName();
 
+    /** Comes before a trusted jar wherever it is stored or sent. No jar can begin with it. */
+    private static final byte[] TRUST_MARK = "trusted\n".getBytes(StandardCharsets.UTF_8);
+
+    private static final String TRUST_SUFFIX = "+trusted";
+
+    private final boolean isTrusted;
+    private final Map<String, byte[]> files = new TreeMap<>();
     private final Map<String, ClassModel> all = new TreeMap<>();
     private final Libraries libraries = new Libraries();
     private int room = MAX_UNPACKED_BYTES;
 
-    Jar(byte[] jar) {
+    Jar(byte[] stored) {
+        isTrusted = isTrusted(stored);
+        byte[] jar = unmarked(stored);
         if (jar.length > MAX_BYTES) {
             throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
         }
         unpack(jar, false);
+        if (isTrusted) {
+            // It can find by name the classes that it does not mention.
+            files.forEach(libraries::addClass);
+            files.forEach((name, bytes) -> libraries.addResource(name + ".class", bytes));
+        }
     }
 
-    public static String digest(byte[] jar) {
+    /** A deployer's jar as the cluster keeps it. Only the deployer's word makes it trusted, and nothing in the file. */
+    public static byte[] toStore(byte[] jar, boolean isTrusted) {
+        if (isTrusted(jar)) {
+            throw new ProgramRefused("the file is not a jar");
+        }
+        return isTrusted
+                ? ByteBuffer.allocate(TRUST_MARK.length + jar.length)
+                        .put(TRUST_MARK)
+                        .put(jar)
+                        .array()
+                : jar;
+    }
+
+    /** Whether the stored jar with this digest is trusted. */
+    public static boolean isTrusted(String digest) {
+        return digest.endsWith(TRUST_SUFFIX);
+    }
+
+    boolean isTrusted() {
+        return isTrusted;
+    }
+
+    static boolean isTrusted(byte[] stored) {
+        return Arrays.equals(stored, 0, Math.min(stored.length, TRUST_MARK.length), TRUST_MARK, 0, TRUST_MARK.length);
+    }
+
+    private static byte[] unmarked(byte[] stored) {
+        return isTrusted(stored) ? Arrays.copyOfRange(stored, TRUST_MARK.length, stored.length) : stored;
+    }
+
+    /** The file's SHA-256. A trusted jar's has a suffix, since it is another version than the same file untrusted. */
+    public static String digest(byte[] stored) {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(unmarked(stored)))
+                    + (isTrusted(stored) ? TRUST_SUFFIX : "");
         } catch (NoSuchAlgorithmException error) {
             throw new IllegalStateException(error);
         }
@@ -63,11 +112,15 @@ public final class Jar {
         return libraries;
     }
 
+    Stream<String> durableClasses() {
+        return all.keySet().stream().filter(this::isDurable);
+    }
+
     /** The program's classes, by their internal names. */
     NavigableMap<String, ClassModel> programClasses() {
         NavigableMap<String, ClassModel> reached = new TreeMap<>();
         Deque<String> pending = new ArrayDeque<>();
-        all.keySet().stream().filter(this::isDurable).forEach(pending::add);
+        durableClasses().forEach(pending::add);
         if (pending.isEmpty()) {
             throw new ProgramRefused("the file is not a jar, or has no class that extends Durable");
         }
@@ -140,6 +193,7 @@ public final class Jar {
             ClassModel model = parse(file, bytes);
             if (name.equals(model.thisClass().asInternalName())) {
                 all.put(name, model);
+                files.put(name, bytes);
             }
         }
     }

@@ -31,6 +31,7 @@ public final class LoadedProgram extends MeteredCode {
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
 
+    private final boolean isTrusted;
     private final ProgramLoader loader;
     private final List<String> classNames;
 
@@ -41,13 +42,24 @@ public final class LoadedProgram extends MeteredCode {
     private volatile boolean hasBrokenCallSite;
 
     private LoadedProgram(Jar jar) {
-        super(TurnBudget.DEPLOYED);
+        super(jar.isTrusted() ? TurnBudget.DEPLOYED.blocking() : TurnBudget.DEPLOYED);
+        isTrusted = jar.isTrusted();
         Map<String, ClassModel> models = jar.programClasses();
         SourceLines places = new SourceLines(models);
-        Rewriter rewriter = new Rewriter(models, jar.libraries());
-        new BytecodeCheck(models, rewriter, places).inspect();
+        Rewriter rewriter = new Rewriter(models, jar.libraries(), isTrusted);
+        if (!isTrusted) {
+            new BytecodeCheck(models, rewriter, places).inspect();
+        }
         models.forEach((name, model) -> rewriter.addOwn(name, model, places));
         loader = new ProgramLoader(rewriter);
+        if (isTrusted) {
+            // Its initializers can have effects, so each waits for its class's first use.
+            classNames = List.of();
+            objections = List.of();
+            addDurableTypes(jar.durableClasses().<Class<?>>map(this::define).toList(), places);
+            copies = new ProgramCopies(this);
+            return;
+        }
         List<Class<?>> classes = new ArrayList<>();
         Origins origins = Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, places))));
         objections = new Statics(loader, places, origins).problems(classes);
@@ -118,9 +130,8 @@ public final class LoadedProgram extends MeteredCode {
         return own == null ? this : own.of(program);
     }
 
-    @Override
-    public boolean areUpgradesChecked() {
-        return true;
+    boolean isTrusted() {
+        return isTrusted;
     }
 
     @Override
@@ -180,6 +191,14 @@ public final class LoadedProgram extends MeteredCode {
     @Override
     public String savedName(ObjectType type) {
         return type.savedName();
+    }
+
+    private Class<?> define(String internalName) {
+        try {
+            return loader.loadClass(internalName.replace('/', '.'));
+        } catch (ClassNotFoundException error) {
+            throw new LinkageError(internalName, error);
+        }
     }
 
     /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */

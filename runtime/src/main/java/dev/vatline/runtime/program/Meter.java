@@ -80,7 +80,7 @@ public final class Meter {
     private volatile long turn;
 
     private long allocatedBeforeBytes;
-    private TurnBudget budget = TurnBudget.CLASS_PATH;
+    private TurnBudget budget = TurnBudget.OUTSIDE_TURNS;
     private volatile @Nullable Verdict verdict;
     private volatile boolean wasForced;
     private volatile long overdueNanos;
@@ -235,14 +235,14 @@ public final class Meter {
         String reason = null;
         boolean reads = isReading;
         long bytes = threadAllocatedBytes - allocatedBeforeBytes;
-        if (bytes > MAX_ALLOCATED_BYTES && !budget.isTrusted() && !reads) {
+        if (bytes > MAX_ALLOCATED_BYTES && !reads) {
             reason = TOO_MUCH_MEMORY;
         } else if (bytes > 2 * MAX_ALLOCATED_BYTES && HeapGuard.looksFull(0)) {
             // It is inside one call, or it would have looked at the heap itself by now.
             reason = FULL_HEAP;
         } else if (usedNanos - excusedNanos > budget.time().toNanos() * (reads ? READING_TIMES : 1)) {
             reason = "it ran for more than " + budget.time().toMillis()
-                    + (budget.isTrusted() ? " ms" : " ms of processor time");
+                    + (budget.canBlock() ? " ms" : " ms of processor time");
         }
         if (reason != null) {
             verdict = new Verdict(judged, reason);
@@ -260,8 +260,8 @@ public final class Meter {
         overdueNanos = nanos;
     }
 
-    boolean isTrusted() {
-        return budget.isTrusted();
+    boolean canBlock() {
+        return budget.canBlock();
     }
 
     /** On the watchdog's thread, while this one is suspended. */
@@ -408,7 +408,7 @@ public final class Meter {
         return Objects.requireNonNull(aborted);
     }
 
-    /** Class-path code can also run on threads that it has started, and can take a turn's streams to them. */
+    /** Trusted code can also run on threads that it has started, and can take a turn's streams to them. */
     @SuppressWarnings("ReferenceEquality")
     private boolean isInTurn() {
         return turn != 0 && Thread.currentThread() == thread;
@@ -442,26 +442,26 @@ public final class Meter {
     }
 
     private void reserveNumber(long bits) {
-        if (bits > MAX_NUMBER_BITS && budget.isTrusted()) {
-            // A digit takes nearly half a byte, and an operation makes copies.
-            reserve((double) bits, Byte.BYTES);
-        } else if (bits > MAX_NUMBER_BITS) {
+        if (bits > MAX_NUMBER_BITS && isInTurn()) {
             throw abort("it asked for a number of more than " + MAX_NUMBER_BITS + " bits or digits");
         }
     }
 
     private void checkBytes(double more) {
+        if (!isInTurn()) {
+            return;
+        }
         double bytes = allocatedBytes() + more;
-        if (!budget.isTrusted() && !isReading) {
+        if (!isReading) {
             checkTotal(bytes);
-        } else if (bytes > MAX_ALLOCATED_BYTES && isInTurn()) {
+        } else if (bytes > MAX_ALLOCATED_BYTES) {
             if (HeapGuard.isFull(more)) {
                 throw abort(seat != null && seat.givesWay() ? CROWDED : FULL_HEAP);
             }
             // The heap is looked at again after a quarter as much.
             allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes() - MAX_ALLOCATED_BYTES / 4 * 3;
         }
-        if (isInTurn() && seat != null && seat.isCrowdedAt((long) Math.min(bytes, (double) MAX_ALLOCATED_BYTES))) {
+        if (seat != null && seat.isCrowdedAt((long) Math.min(bytes, (double) MAX_ALLOCATED_BYTES))) {
             throw abort(CROWDED);
         }
     }

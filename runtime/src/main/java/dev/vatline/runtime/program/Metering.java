@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
@@ -53,13 +52,12 @@ final class Metering implements CodeTransform {
                 && method.methodTypeSymbol().returnType().equals(CD_String);
     }
 
-    /** @param confinement null for class-path code */
     static byte[] rewrite(
-            ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, @Nullable Confinement confinement) {
+            ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, Confinement confinement) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
-        ClassModel confined = confinement == null ? ordered : confinement.confine(ordered, files);
+        ClassModel confined = confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
@@ -129,7 +127,7 @@ final class Metering implements CodeTransform {
     @Override
     public void accept(CodeBuilder out, CodeElement element) {
         switch (element) {
-            // Libraries and class-path code can hold locks, which their finally blocks must release.
+            // Libraries and trusted code can hold locks, which their finally blocks must release.
             case ExceptionCatch handler when canLock && handler.catchType().isEmpty() -> out.with(handler);
             case ExceptionCatch handler -> guard(handler, out);
             case LabelTarget target -> {

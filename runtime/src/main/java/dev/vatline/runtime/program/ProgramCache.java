@@ -22,8 +22,11 @@ public final class ProgramCache {
 
     private final Executor loader;
 
-    /** @param loader where {@link #loadAhead} works */
-    public ProgramCache(Executor loader) {
+    private final boolean allowsTrusted;
+
+    /** @param loader where {@link #loadAhead} works. Its threads must be platform threads. */
+    public ProgramCache(Executor loader, boolean allowsTrusted) {
+        this.allowsTrusted = allowsTrusted;
         this.loader = loader;
     }
 
@@ -61,8 +64,13 @@ public final class ProgramCache {
             if (refusal != null) {
                 throw refusal;
             }
+            byte[] stored = jar.get();
+            if (Jar.isTrusted(stored) && !allowsTrusted) {
+                throw new ProgramRefused(
+                        "this node runs no trusted programs, which could read its keys: set allow_trusted = true in every node's file, and restart them");
+            }
             // Threads that race each load a copy, and none waits for another.
-            program = LoadedProgram.inspect(jar.get());
+            program = LoadedProgram.inspect(stored);
             loaded.values().removeIf(reference -> reference.refersTo(null));
             loaded.put(digest, new SoftReference<>(program));
         }

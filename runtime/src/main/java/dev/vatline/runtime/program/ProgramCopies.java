@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes that run a jar with libraries. A library has caches, and initializes its classes at their first use. So each
+ * The classes that run a trusted jar, or one with libraries. Such code has caches, and initializes its classes at their first use. So each
  * program has a copy for each thread: programs share nothing, and no turn waits for another. A copy can be dropped at any time.
  */
 final class ProgramCopies {
@@ -94,17 +94,13 @@ final class ProgramCopies {
             jar.checkBudget();
         }
 
-        /** A turn that was aborted inside a library or an initializer can leave a cache half changed, or a class broken. */
-        @Override
-        public boolean areUpgradesChecked() {
-            return true;
-        }
-
+        /** A turn that was aborted in trusted code, a library or an initializer can leave a cache half changed, or a class broken. */
         @Override
         public void endBudget() {
             jar.endBudget();
             copy = null;
             if (Meter.current().hasBrokenCallSite()
+                    || (jar.isTrusted() && Meter.current().isAborted())
                     || Meter.current().mayHaveAbortedIn(ProgramCopies::canChangeStatics)) {
                 copies.remove(user);
             }

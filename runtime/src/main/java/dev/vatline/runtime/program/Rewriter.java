@@ -35,18 +35,24 @@ final class Rewriter {
     }
 
     private final Libraries libraries;
+    private final boolean isTrusted;
     private final Map<String, Outline> outlines = new ConcurrentHashMap<>();
     private final Map<String, byte[]> own = new HashMap<>();
     private final Map<String, byte[]> ofLibraries = new ConcurrentHashMap<>();
     private final ClassHierarchyResolver hierarchy;
 
-    Rewriter(Map<String, ClassModel> models, Libraries libraries) {
+    Rewriter(Map<String, ClassModel> models, Libraries libraries, boolean isTrusted) {
+        this.isTrusted = isTrusted;
         this.libraries = libraries;
         models.forEach((name, model) -> outlines.put(name, Outline.of(model)));
         ClassHierarchyResolver inJar = this::infoOf;
         // A library can mention an optional one that is absent, in code that never runs.
         hierarchy = inJar.orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()))
                 .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object));
+    }
+
+    boolean isTrusted() {
+        return isTrusted;
     }
 
     Libraries libraries() {
@@ -56,7 +62,7 @@ final class Rewriter {
     /** Throws {@link ProgramRefused} if it cannot be done. */
     void addOwn(String internalName, ClassModel model, SourceLines places) {
         try {
-            own.put(internalName, Metering.rewrite(model, hierarchy, false, new Confinement(this)));
+            own.put(internalName, Metering.rewrite(model, hierarchy, isTrusted, new Confinement(this)));
         } catch (IllegalArgumentException error) {
             throw new ProgramRefused(places.ofClass(internalName) + ": " + unmetered(error));
         }

@@ -73,7 +73,7 @@ final class SafePlaces {
     }
 
     static boolean isProgram(StackTraceElement frame) {
-        return ProgramLoader.owns(frame) || LibraryLoader.owns(frame) || ClassPathLoader.owns(frame);
+        return ProgramLoader.owns(frame) || LibraryLoader.owns(frame);
     }
 
     /** Skips a concurrent collection's frames, and the general collection classes that led to them, if a program called them. */

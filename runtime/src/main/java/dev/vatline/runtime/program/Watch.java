@@ -22,8 +22,8 @@ final class Watch {
     private static final long BRIEFLY_STILL_NANOS = 100_000_000;
     private static final long LONG_STILL_NANOS = 1_500_000_000;
 
-    /** A deployed turn has nothing to block on, so a shorter stillness is taken for its machine's. */
-    private static final long DEPLOYED_STILL_NANOS = 30_000_000_000L;
+    /** An isolated turn has nothing to block on, so a shorter stillness is taken for its machine's. */
+    private static final long ISOLATED_STILL_NANOS = 30_000_000_000L;
 
     private static final long NOT_READ = -1;
 
@@ -95,7 +95,7 @@ final class Watch {
         return passed;
     }
 
-    /** Processor time, and time for which a library or class-path code has been seen to sleep, wait or block. */
+    /** Processor time, and time for which a library or trusted code has been seen to sleep, wait or block. */
     private long usedNanos(long passedNanos) {
         long processorNanos = Meter.THREADS.getThreadCpuTime(thread.threadId());
         if (isWaiting()) {
@@ -123,8 +123,8 @@ final class Watch {
      * Only the length of its stillness tells them apart. A slow disk under the kernel's reads is not the turn's doing.
      */
     private boolean isBlocked() {
-        boolean isLong = stillNanos >= (meter.isTrusted() ? LONG_STILL_NANOS : DEPLOYED_STILL_NANOS);
-        if (!isLong && !meter.isTrusted()) {
+        boolean isLong = stillNanos >= (meter.canBlock() ? LONG_STILL_NANOS : ISOLATED_STILL_NANOS);
+        if (!isLong && !meter.canBlock()) {
             return false;
         }
         StackTraceElement[] stack = thread.getStackTrace();

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The classes that a turn runs: one version of a deployed program, or the node's class path. */
+/** The classes that a turn runs: one version of a deployed program, or the test kit's class path. */
 public interface Code {
     /**
      * The {@link Durable} class that is saved under a name.
@@ -23,11 +23,6 @@ public interface Code {
      */
     default String savedName(ObjectType type) {
         return type.type().getName();
-    }
-
-    /** Whether each change of these classes is checked against what earlier ones saved. */
-    default boolean areUpgradesChecked() {
-        return false;
     }
 
     /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
@@ -71,7 +66,7 @@ public interface Code {
             }
             throw ValueException.unsupported(name + " does not extend Durable");
         } catch (ClassNotFoundException | LinkageError error) {
-            throw ValueException.unsupported("the nodes' class path has no class " + Values.quote(name)
+            throw ValueException.unsupported("the class path has no class " + Values.quote(name)
                     + ": if it is in a deployed program, name that program");
         }
     }

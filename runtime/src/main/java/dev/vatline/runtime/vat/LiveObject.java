@@ -23,8 +23,8 @@ final class LiveObject {
     /** Saved by another version of the program. They are kept, so that an upgrade can be rolled back. */
     private List<Unknown> unknownFields = List.of();
 
-    /** The tables that its classes have declared so far. Only a class-path object lists them, and earlier releases did not. */
-    private @Nullable List<String> savedTables;
+    /** The tables that its classes had declared, if format 3 saved it on the class path. */
+    private List<String> savedTables = List.of();
 
     LiveObject(long name, ObjectType type, @Nullable String chosenInterface) {
         this.name = name;
@@ -122,26 +122,8 @@ final class LiveObject {
         savedTables = tables;
     }
 
-    boolean isSavedWithAList() {
-        return savedTables != null;
-    }
-
     List<String> savedTables() {
-        return savedTables == null ? List.of() : savedTables;
-    }
-
-    /** Whether it has been saved with every table of its class. */
-    boolean hasListedTables() {
-        return savedTables().containsAll(type.tables().keySet());
-    }
-
-    List<String> tablesToList() {
-        if (hasListedTables()) {
-            return savedTables();
-        }
-        return Stream.concat(savedTables().stream(), type.tables().keySet().stream())
-                .distinct()
-                .toList();
+        return savedTables;
     }
 
     private Class<?> chosen() {

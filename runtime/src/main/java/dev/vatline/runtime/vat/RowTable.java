@@ -233,10 +233,10 @@ public final class RowTable<K, V> implements Table<K, V> {
                 .isEmpty();
     }
 
-    /** A table in which the turn's object has rows, and which its class does not declare. */
-    static Optional<String> unknownTable(ObjectType type, TurnScope scope) {
+    /** A table in which the turn's object has rows, and which is none of these. */
+    static Optional<String> tableOutside(Set<String> known, TurnScope scope) {
         NavigableMap<byte[], byte[]> declared = new TreeMap<>(Arrays::compareUnsigned);
-        for (String table : type.tables().keySet()) {
+        for (String table : known) {
             byte[] name = table.getBytes(StandardCharsets.UTF_8);
             declared.put(join(name, LOWEST), join(name, PAST_HIGHEST));
         }

@@ -26,7 +26,7 @@ final class SavedFields {
 
     private SavedFields() {}
 
-    static void read(ValueReader in, LiveObject object, boolean isChecked, TurnScope scope) {
+    static void read(ValueReader in, LiveObject object, @Nullable AdoptedClasses unchecked, TurnScope scope) {
         in.expectSaved();
         in.startFields();
         int form = in.form();
@@ -63,8 +63,8 @@ final class SavedFields {
             }
         }
         List<ObjectType.Slot> missing = present < slots.length ? missing(object.type(), isPresent) : List.of();
-        if (!isChecked) {
-            Renames.requireNone(object, missing, scope);
+        if (unchecked != null) {
+            unchecked.requireFit(object, missing, form, scope);
         }
         if (!missing.isEmpty()) {
             initialize(object, missing, form);

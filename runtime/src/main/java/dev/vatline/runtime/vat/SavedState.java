@@ -1,6 +1,5 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.base.Names;
 import dev.vatline.values.Label;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
@@ -21,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's saved form: a list of the format's version, its class, the interface that it was exported under (null
  * for its class's only one) and its fields by name (null for a vat's first object, until its constructor has run).
- * If its fields share anything that can change, a fifth item says where. A class-path object's third item
+ * If its fields share anything that can change, a fifth item says where. If format 3 saved it on the class path, its third item
  * is a list of that interface and the names of the tables that it has had.
  */
 public final class SavedState {
     private static final int VERSION = 1;
+
+    /** Marks an object of an adopted vat that has been saved since, and so needs no check. */
+    private static final int ADOPTED_VERSION = 2;
+
     private static final int USUAL_ITEMS = 4;
 
     private SavedState() {}
@@ -33,7 +36,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(new Label(className), interfaceName, null, out);
+            writeHeader(new Label(className), interfaceName, VERSION, out);
             out.value(null);
             out.endList();
         });
@@ -54,9 +57,8 @@ public final class SavedState {
         }
         @Nullable Repeats[] noted = new Repeats[1];
         Value state = ValueWriter.write(scope, out -> {
-            List<String> tables =
-                    code.areUpgradesChecked() || Names.isHost(object.name()) ? null : object.tablesToList();
-            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), tables, out);
+            int version = scope.adopter() == null ? VERSION : ADOPTED_VERSION;
+            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), version, out);
             out.restore(scope.kept());
             out.keepSharing();
             out.startFields(object.type().form());
@@ -154,17 +156,22 @@ public final class SavedState {
     static LiveObject read(Value state, long name, Code code, TurnScope scope) {
         return ValueReader.read(state, scope, in -> {
             in.startList();
-            if (!Objects.equals(in.nextValue(Scalar.INT), VERSION)) {
+            if (!(in.nextValue(Scalar.INT) instanceof Integer version)
+                    || version < VERSION
+                    || version > ADOPTED_VERSION) {
                 throw ValueException.unsupported("the object was saved by a newer version of Vatline");
             }
-            ObjectType type = ObjectType.of(code.durableClass(in.nextName()));
+            AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
+            String className = in.nextName();
+            ObjectType type = ObjectType.of(code.durableClass(
+                    unchecked == null ? className : unchecked.savedNames().getOrDefault(className, className)));
             LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
             if (in.nextItem() && !in.isNull()) {
                 object.restore(scope);
                 scope.begin(object);
                 in.onUnknown(scope.kept());
                 in.share(sharedIn(state));
-                SavedFields.read(in, object, code.areUpgradesChecked(), scope);
+                SavedFields.read(in, object, unchecked, scope);
             }
             return object;
         });
@@ -195,19 +202,11 @@ public final class SavedState {
         });
     }
 
-    private static void writeHeader(
-            Label className, @Nullable String interfaceName, @Nullable List<String> tables, ValueWriter out) {
+    private static void writeHeader(Label className, @Nullable String interfaceName, int version, ValueWriter out) {
         out.startList(USUAL_ITEMS);
-        out.value(VERSION);
+        out.value(version);
         out.label(className);
-        if (tables == null) {
-            out.value(interfaceName);
-        } else {
-            out.startList(1 + tables.size());
-            out.value(interfaceName);
-            tables.forEach(out::value);
-            out.endList();
-        }
+        out.value(interfaceName);
     }
 
     static String place(ObjectType type, String field) {

@@ -82,7 +82,12 @@ public final class TurnRunner {
      * vat's constructor: then nothing is saved yet, and its failure frees the vat's name.
      */
     public static Turn unreadable(TurnScope scope, Outcome.Failure why) {
-        return isConstruction(scope) ? Turn.failed(why) : Turn.parked(why).deciding(Step.resolverOf(scope.delivery()));
+        return isConstruction(scope) ? Turn.failed(why) : parked(scope, why);
+    }
+
+    /** A turn that waits for its code, even if it is a vat's constructor. */
+    public static Turn parked(TurnScope scope, Outcome.Failure why) {
+        return Turn.parked(why).deciding(Step.resolverOf(scope.delivery()));
     }
 
     public Progress progress() {

@@ -60,6 +60,7 @@ public final class TurnScope implements Scope {
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
     private @Nullable UnsealedTimers timers;
+    private @Nullable AdoptedClasses adopter;
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -78,6 +79,17 @@ public final class TurnScope implements Scope {
     public TurnScope doubting(Optional<Set<String>> components) {
         doubtful = components;
         return this;
+    }
+
+    /** Says, unless null, that the vat once ran from the nodes' class path. */
+    public TurnScope adoptedBy(@Nullable AdoptedClasses classes) {
+        adopter = classes;
+        return this;
+    }
+
+    @Nullable
+    AdoptedClasses adopter() {
+        return adopter;
     }
 
     /** A library's static field can keep a reference or a table past its turn. It must not work in another. */
@@ -224,7 +236,7 @@ public final class TurnScope implements Scope {
 
     @Override
     public boolean areUpgradesChecked() {
-        return code == null || code.areUpgradesChecked();
+        return adopter == null;
     }
 
     @Override

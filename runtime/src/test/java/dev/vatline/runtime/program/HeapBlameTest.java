@@ -27,13 +27,15 @@ class HeapBlameTest implements RunningTurns.Slate {
 
     @Test
     void garbageThatLeftTheHeapHalfFreeDoesNotCount() {
-        run(() -> {
+        // Only a turn that reads a large saved value may allocate so much.
+        run(() -> Meter.current().excuseReading(() -> {
             for (int sixteenth = 0; sixteenth < 16; sixteenth++) {
                 allocate(HEAP_BYTES / 16);
                 System.gc();
                 Meter.current().called();
             }
-        });
+            return null;
+        }));
         assertThat(running.all().getFirst().mayHaveKeptBytes()).isLessThan(HEAP_BYTES / 4);
     }
 
@@ -64,7 +66,7 @@ class HeapBlameTest implements RunningTurns.Slate {
 
     private void run(Runnable body) {
         runUnwatched(() -> {
-            Meter.current().start(TurnBudget.CLASS_PATH.withTime(Duration.ofMinutes(1)));
+            Meter.current().start(TurnBudget.OUTSIDE_TURNS.withTime(Duration.ofMinutes(1)));
             try {
                 body.run();
             } finally {

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Objects and rows that have had no turn through some versions. {@code -Dseeds=N} runs more random chains. */
 class SleepingObjectsTest {
@@ -185,31 +184,19 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void onTheClassPathItsObjectIsParkedInstead() {
+    void anAdoptedObjectWhoseRecordMayHaveBeenReplacedIsParked() {
         String euros = "record Euros(long n) { @Migration(from = 1) static Euros of(int n) { return new Euros(n); } }";
         Versions app = new Versions(source(euros + " Euros sum = new Euros(5);", "", "sum"));
-        app.stopChecking();
+
         String cents = euros
                 + " record Cents(long n) { @Migration(from = 1) static Cents of(Euros old) { return new Cents(100 * old.n()); } %s } Cents sum;";
-        app.force(source(cents.formatted(""), "", "sum"));
+        app.adopt(source(cents.formatted(""), "", "sum"));
         assertThat(app.run("")).startsWith("parked: ").endsWith("add a @Migration from form 2 too");
 
         String third = cents.formatted(
                 "record Two(long n) {} @Migration(from = 2) static Cents of(Two old) { return new Cents(100 * old.n()); }");
         app.force(source(third, "", "sum"));
         assertThat(List.of(app.run(""), app.run(""))).containsOnly("Cents[n=500]");
-    }
-
-    @Test
-    @ExpectedToFail("a class-path version leaves no trace in an object that has no turn while it runs")
-    void onTheClassPathASleeperGetsTheFirstValueThatItsTwinGot() {
-        Versions app = new Versions(source("", "", "0"));
-        app.stopChecking();
-        long sleeper = app.create();
-        app.force(source("long n = 100;", "", "n"));
-        String twin = app.run("");
-        app.force(source("long n = 5000;", "", "n"));
-        assertThat(app.run(sleeper, "")).matches(shown -> shown.equals(twin) || shown.startsWith("parked: "));
     }
 
     @Test

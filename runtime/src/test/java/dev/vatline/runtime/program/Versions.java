@@ -4,6 +4,7 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
@@ -25,7 +26,7 @@ final class Versions {
     private final long object;
     private Schema saved;
     private LoadedProgram current;
-    private boolean isChecked = true;
+    private AdoptedClasses adopter;
     private boolean isOfTheFirstRelease;
 
     Versions(String source) {
@@ -73,9 +74,11 @@ final class Versions {
         programs.add(current);
     }
 
-    /** From now on versions run as on the class path. */
-    void stopChecking() {
-        isChecked = false;
+    /** Takes the versions so far for a class path's, of which nothing is known, and has this one adopt their objects. */
+    void adopt(String source) {
+        force(source);
+        saved = Schema.of(Jars.compile(source), current.durableTypes());
+        adopter = AdoptedClasses.of("app", current.durableTypes());
     }
 
     /** From now on turns run as those of a program that the first release changed last. */
@@ -132,9 +135,10 @@ final class Versions {
     }
 
     private Turn runTurn(Delivery delivery) {
-        Code code = isChecked ? current.codeOf("app") : name -> current.durableClass(name);
+        Code code = current.codeOf("app");
         return new TurnRunner(
                         new TurnScope(delivery)
+                                .adoptedBy(adopter)
                                 .doubting(Optional.of(isOfTheFirstRelease ? Set.of() : saved.componentNames())),
                         code)
                 .run(_ -> null);

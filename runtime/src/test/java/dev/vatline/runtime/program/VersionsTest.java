@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.api.Table;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.wire.Act;
@@ -15,9 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one version of a program does with the state that another saved. */
 class VersionsTest {
@@ -122,136 +118,6 @@ class VersionsTest {
 
         running[0] = Constructed.class;
         assertThat(bench.call(object, "show").isParked()).isTrue();
-    }
-
-    @Test
-    void aFieldThatMayHaveBeenRenamedOnTheClassPathParksItsObject() {
-        Class<?>[] running = {Before.class};
-        Bench bench = Jars.bench(_ -> running[0]);
-        long object = bench.create("Before");
-        running[0] = Renamed.class;
-        assertThat(bench.call(object, "show").isParked()).isTrue();
-    }
-
-    @Test
-    void soDoesATable() {
-        Class<?>[] running = {WithRows.class};
-        Bench bench = Jars.bench(_ -> running[0]);
-        long object = bench.create("WithRows");
-        running[0] = WithRenamedRows.class;
-        assertThat(bench.call(object, "show").isParked()).isTrue();
-    }
-
-    @Test
-    void andAFieldThatHasAnInitializer() {
-        Class<?>[] running = {Before.class};
-        Bench bench = Jars.bench(_ -> running[0]);
-        long object = bench.create("Before");
-        running[0] = RenamedAndInitialized.class;
-        assertThat(bench.call(object, "show").isParked()).isTrue();
-    }
-
-    /** Each row has the members of two versions, and what the second shows of {@code b}. Code that is checked lists no tables. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            Table<Long, Long> a = table(); { a.put(1L, 5L); } | long b = 1;                                    | b         | parked
-            Map<Long, Long> b = Map.of(1L, 5L);               | Table<Long, Long> b = table();                 | b.get(1L) | parked
-            long a = 5;                                       | @SavedAs("typo") long b = 1;                   | b         | parked
-            long a = 5; | long b; record Old() {} @Migration(from = 1) void f(Old old) {}                      | b         | parked
-            Table<Long, Long> z = table(); { z.put(1L, 5L); } | Table<Long, Long> b = table(), zz = table();   | b.get(1L) | parked
-            Table<Long, Long> bb = table(); { bb.put(1L, 5L); } | Table<Long, Long> b = table(), c = table();  | b.get(1L) | parked
-            Table<Long, Long> a = table(); { a.put(1L, 5L); } | @SavedAs("a") Table<Long, Long> b = table();   | b.get(1L) | 5
-            Table<Long, Long> a = table(); { a.put(1L, 5L); } | @SavedAs("b") Table<Long, Long> b = table();   | b.get(1L) | null
-            Table<Long, Long> a = table(); { a.put(1L, 5L); } | Table<Long, Long> a = table(), b = table();    | b.get(1L) | null
-            Table<Long, Long> a = table();                    | Table<Long, Long> b = table();                 | b.get(1L) | null
-            long a = 5;                                       | @SavedAs("b") long b = 1;                      | b         | 1
-            long a = 5; | long b; record Old(long a) {} @Migration(from = 1) void f(Old old) { b = old.a(); }  | b         | 5
-            long a; Table<Long, Long> b = table(); { b.put(1L, 5L); } | Table<Long, Long> b = table();         | b.get(1L) | 5
-            """)
-    void onTheClassPathWhatIsNewMustNotBeWhatIsGone(String first, String second, String shown, String expected) {
-        for (boolean isListed : List.of(true, false)) {
-            Versions app = new Versions(source(first, "", "0"));
-            if (isListed) {
-                app.stopChecking();
-                app.run("");
-            }
-            app.stopChecking();
-            app.force(source(second, "", shown));
-            assertThat(List.of(app.run(""), app.run(""))).allMatch(result -> result.startsWith(expected));
-        }
-    }
-
-    @Test
-    void aTableMayHaveTakenAFieldsPlaceOnlyIfItIsKnownToBeNew() {
-        String table = "Table<Long, Long> b = table();";
-        Versions listed = new Versions(source("long a = 5;", "", "0"));
-        listed.stopChecking();
-        listed.run("");
-        listed.force(source(table, "", "b.get(1L)"));
-        assertThat(listed.run("")).startsWith("parked");
-
-        Versions released = new Versions(source("long a = 5; " + table, "", "0"));
-        released.stopChecking();
-        released.force(source(table, "", "b.get(1L)"));
-        assertThat(List.of(released.run(""), released.run(""))).containsOnly("null");
-    }
-
-    /** It is saved just as one whose class had that table all along, and has only lost the field. */
-    @Test
-    @ExpectedToFail("an object of a release does not say which tables its class had")
-    void aTableThatTookAFieldsPlaceInAnObjectOfAReleaseDoesNotStartEmpty() {
-        Versions released = new Versions(source("Map<Long, Long> a = Map.of(1L, 5L);", "", "0"));
-        released.stopChecking();
-        released.force(source("Table<Long, Long> b = table();", "", "b.get(1L)"));
-        assertThat(released.run("")).startsWith("parked");
-    }
-
-    @Test
-    void aTableThatIsOnlyEmptyIsNotTakenForANewOne() {
-        Versions app = new Versions(source("Table<Long, Long> queue = table();", "", "queue.get(1L)"));
-        app.stopChecking();
-        app.force(source(
-                "Table<Long, Long> queue = table(), log = table();", "case '' -> log.put(1L, 5L);", "log.get(1L)"));
-        assertThat(app.run("")).isEqualTo("5");
-        app.switchTo(1);
-        assertThat(app.run("")).isEqualTo("null");
-        app.switchTo(2);
-        assertThat(app.run("show")).isEqualTo("5");
-    }
-
-    static final class RenamedAndInitialized extends Durable<Void> implements Shown {
-        long second = 0;
-
-        @Override
-        public Promise<String> show() {
-            return Promise.of("" + second);
-        }
-    }
-
-    static final class Renamed extends Durable<Void> implements Shown {
-        long second;
-
-        @Override
-        public Promise<String> show() {
-            return Promise.of("" + second);
-        }
-    }
-
-    static final class WithRows extends Before {
-        final Table<String, Long> cents = table();
-
-        WithRows() {
-            cents.put("ann", 500L);
-        }
-    }
-
-    static final class WithRenamedRows extends Before {
-        final Table<String, Long> balances = table();
-
-        @Override
-        public Promise<String> show() {
-            return Promise.of("" + balances.get("ann"));
-        }
     }
 
     interface Shown extends Remote {

@@ -16,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Class-path turns that run out of heap. The heap is not simulated, so this world has a small JVM to itself. */
+/** Trusted turns that run out of heap. The heap is not simulated, so this world has a small JVM to itself. */
 class FullHeapTest {
     private static final int PIECE_BYTES = 64 << 10;
 
@@ -66,14 +66,15 @@ class FullHeapTest {
                 .containsExactly(
                         "1",
                         "the turn was undone because it asked for more memory than there is",
-                        "the turn was undone because it was filling the heap",
+                        "the turn was undone because it allocated more than 16 MiB",
                         "1",
                         "interrupted: false");
     }
 
     static void main() {
-        Client client = MeteredWorld.start().client("east");
-        Eater eater = client.create("eater", Eater.class, Blueprint.of(Glutton.class));
+        Client client = MeteredWorld.clientWith(Glutton.class, true);
+        Eater eater =
+                client.create("eater", Eater.class, Blueprint.of(Glutton.class).fromProgram(MeteredWorld.PROGRAM));
         for (Promise<Integer> result : List.of(eater.choke(1), eater.choke(4), eater.hoard(), eater.meals())) {
             try {
                 IO.println(client.await(result));

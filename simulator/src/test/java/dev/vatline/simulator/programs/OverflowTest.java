@@ -14,9 +14,7 @@ import dev.vatline.simulator.programs.deep.Diver;
 import dev.vatline.simulator.programs.deep.Diver.Descent;
 import dev.vatline.simulator.programs.deep.Diver.Operation;
 import dev.vatline.simulator.programs.deep.DiverVat;
-import dev.vatline.values.directory.FrontDesk;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -127,7 +125,7 @@ class OverflowTest {
 
     /** In a new JVM, so that each operation's classes are first needed at the end of the stack. */
     @ParameterizedTest
-    @CsvSource({"deployed, JDK", "deployed, OWN", "class-path, JDK"})
+    @CsvSource({"deployed, JDK", "deployed, OWN", "trusted, JDK"})
     void aMeteredTurnIsUndoneAtAnyDepthAndHarmsNothing(String kind, Descent descent)
             throws IOException, InterruptedException {
         assertThat(OtherJvm.run(
@@ -140,14 +138,9 @@ class OverflowTest {
     }
 
     static void main() {
-        boolean isDeployed = System.getProperty("kind").equals("deployed");
-        Client client = MeteredWorld.start().client("east");
-        Blueprint blueprint = Blueprint.of(DiverVat.class);
-        if (isDeployed) {
-            client.await(client.frontDesk()
-                    .deploy("deep", ShopJars.jar(DiverVat.class), FrontDesk.Intent.DEPLOY, Optional.empty()));
-            blueprint = blueprint.fromProgram("deep");
-        }
+        boolean isTrusted = System.getProperty("kind").equals("trusted");
+        Client client = MeteredWorld.clientWith(DiverVat.class, isTrusted);
+        Blueprint blueprint = Blueprint.of(DiverVat.class).fromProgram(MeteredWorld.PROGRAM);
         try {
             Neighbours neighbours = new Neighbours(client, blueprint);
             neighbours.sweep(Descent.valueOf(System.getProperty("descent")));

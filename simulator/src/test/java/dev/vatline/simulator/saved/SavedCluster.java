@@ -33,12 +33,16 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.vat.Code;
+import dev.vatline.simulator.ProgramJars;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Delays;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,15 +81,18 @@ final class SavedCluster implements AutoCloseable {
     private final SimulatedProcess process;
     private final List<Running> nodes = new ArrayList<>();
     private final List<Address> addresses;
+    private final Code classPath;
     private int callers;
     private boolean loadsPrograms = true;
 
-    private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now) {
-        this(layout, names, folders, now, null);
+    private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now, boolean hasClassPath) {
+        this(layout, names, folders, now, null, hasClassPath);
     }
 
     /** Spread nodes are named after their regions. */
-    private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now, Restore backup) {
+    private SavedCluster(
+            Layout layout, List<String> names, List<Path> folders, Instant now, Restore backup, boolean hasClassPath) {
+        classPath = hasClassPath ? Code.of(Desk.class.getClassLoader()) : null;
         random = new SplittableRandom(now.toEpochMilli());
         network = new SimulatedNetwork(
                 timeline, random.split(), new Delays(DELAY, Duration.ofMillis(20), 2), Node::isDatagram);
@@ -117,14 +124,49 @@ final class SavedCluster implements AutoCloseable {
     }
 
     static SavedCluster lone(int kernels, Path data, Instant now) {
-        return new SavedCluster(new Layout(1, Placement.REGION, kernels), List.of("only"), List.of(data), now);
+        return lone(kernels, data, now, true);
+    }
+
+    static SavedCluster loneWithoutClassPath(Path data, Instant now) {
+        return loneWithoutClassPath(2, data, now);
+    }
+
+    static SavedCluster loneWithoutClassPath(int kernels, Path data, Instant now) {
+        return lone(kernels, data, now, false);
+    }
+
+    private static SavedCluster lone(int kernels, Path data, Instant now, boolean hasClassPath) {
+        return new SavedCluster(
+                new Layout(1, Placement.REGION, kernels), List.of("only"), List.of(data), now, hasClassPath);
     }
 
     /** Three nodes, each with a folder in {@code data} and a replica of all three kernels. */
     static SavedCluster replicated(Path data, Instant now) {
+        return replicated(data, now, true);
+    }
+
+    static SavedCluster replicatedWithoutClassPath(Path data, Instant now) {
+        return replicated(data, now, false);
+    }
+
+    private static SavedCluster replicated(Path data, Instant now, boolean hasClassPath) {
         List<String> names = List.of("east-0", "east-1", "east-2");
         List<Path> folders = names.stream().map(data::resolve).toList();
-        return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now);
+        return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now, hasClassPath);
+    }
+
+    /** Has this package take over the class path's vats, as their operator must after an upgrade. */
+    SavedCluster adopt() {
+        try (Client client = client(options -> options)) {
+            client.await(client.frontDesk()
+                    .deployWith(
+                            "adopter",
+                            ProgramJars.packageOf(Desk.class),
+                            FrontDesk.Intent.DEPLOY,
+                            Optional.empty(),
+                            DeployOptions.NONE.trusted(true).adopting(true)));
+        }
+        return this;
     }
 
     /**
@@ -133,9 +175,17 @@ final class SavedCluster implements AutoCloseable {
      * @param backup what to fill the folders from first, or null
      */
     static SavedCluster spread(Path data, Instant now, Restore backup) {
+        return spread(data, now, backup, true);
+    }
+
+    static SavedCluster spreadWithoutClassPath(Path data, Instant now, Restore backup) {
+        return spread(data, now, backup, false);
+    }
+
+    private static SavedCluster spread(Path data, Instant now, Restore backup, boolean hasClassPath) {
         List<String> names = List.of(REGION, "west", "south");
         List<Path> folders = names.stream().map(data::resolve).toList();
-        return new SavedCluster(new Layout(3, Placement.SPREAD, 2), names, folders, now, backup);
+        return new SavedCluster(new Layout(3, Placement.SPREAD, 2), names, folders, now, backup, hasClassPath);
     }
 
     void backUp(Path folder, Instant now) {
@@ -274,7 +324,7 @@ final class SavedCluster implements AutoCloseable {
                         () -> Usage.NONE,
                         host.processor()),
                 topology -> {
-                    var runtime = new VatRuntime(topology, Desk.class.getClassLoader(), load -> {
+                    var runtime = new VatRuntime(topology, classPath, load -> {
                         if (loadsPrograms) {
                             loop.execute(load);
                         }

@@ -40,7 +40,8 @@ class SavedCreationsTest {
             client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
             client.await(client.create("first", Till.class, SHOP.onKernel(0)));
         }
-        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(1)))) {
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                .adopt()) {
             cluster.stopLoadingPrograms();
             cluster.runUntil(cluster::isEven);
             cluster.settle();

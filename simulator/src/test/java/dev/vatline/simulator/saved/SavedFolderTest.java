@@ -59,7 +59,8 @@ class SavedFolderTest {
     }
 
     private static void finishWork(Path data) {
-        try (var node = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)))) {
+        try (var node = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofDays(2)))
+                .adopt()) {
             Client client = node.client(options -> options);
             Clerk sender = client.lookup("sender", Clerk.class);
             Clerk holder = client.lookup("holder", Clerk.class);

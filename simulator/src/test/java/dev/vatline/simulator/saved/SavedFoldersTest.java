@@ -32,6 +32,7 @@ class SavedFoldersTest {
         "format-3-merged, 552e88aaff1978fd2c94e1f3e1d914890ca72cf7fba78f7a81682751cfc42e80",
         "format-3-merged-backup, e7474fb9e085a1e97a3f1ddc439a45e91d91e675eeaa053b36882fdb222a8c21",
         "format-3-merging, b6205bab73d5a328ae21e584edcc4c690b8a9ae1c69ed3dadee43b07d75f1d32",
+        "format-3-class-path, c037cdb0e31a651e3dda9d37b78b2b0ab03378ad07adc9262cace7d99016e49c",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {

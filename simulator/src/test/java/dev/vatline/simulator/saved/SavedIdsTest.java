@@ -95,7 +95,8 @@ class SavedIdsTest {
     @Test
     void callIdsPositionsReferencesAndTimersMeanWhatTheyDid(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-ids", data);
-        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client = open(cluster)) {
             cluster.settle();
             Map<String, UUID> ids = new HashMap<>();

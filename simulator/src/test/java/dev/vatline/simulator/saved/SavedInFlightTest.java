@@ -68,7 +68,8 @@ class SavedInFlightTest {
     }
 
     private static void finishWork(Path data) {
-        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(1)));
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client =
                         cluster.client(options -> options.named("payments").onKernel(0))) {
             cluster.settle();

@@ -48,7 +48,8 @@ class SavedKeysTest {
     @ValueSource(booleans = {true, false})
     void aSetOfAlikeItemsCannotBeComparedAndNeverRunsAgain(boolean areKnown, @TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
-        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client = open(cluster)) {
             assertReused(client, net(client, areKnown, "ab", "bc"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "ac", "bb"), Certainty.UNKNOWN);
@@ -60,7 +61,8 @@ class SavedKeysTest {
     @Test
     void aCompletedStageDoesNotHideThatARequestIsAnother(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
-        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client = open(cluster)) {
             assertThat(client.await(afterAStage(client, book(client, 'b')))).isZero();
             assertReused(client, afterAStage(client, book(client, 'c')), Certainty.UNKNOWN);
@@ -70,7 +72,8 @@ class SavedKeysTest {
     @Test
     void aKeyOfThisBuildKnowsBothOrders(@TempDir Path data) {
         useKeys(data);
-        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)));
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client = open(cluster)) {
             assertThat(client.await(net(client, true, "bc", "ab"))).isEqualTo(2);
             assertReused(client, net(client, true, "ac", "bb"), Certainty.NOT_RUN);

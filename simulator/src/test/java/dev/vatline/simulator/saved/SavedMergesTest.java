@@ -152,7 +152,8 @@ class SavedMergesTest {
     }
 
     private static void finishWork(Path data, int sessionsKernel) {
-        try (var cluster = SavedCluster.lone(KERNELS, data, OPENED)) {
+        try (var cluster =
+                SavedCluster.loneWithoutClassPath(KERNELS, data, OPENED).adopt()) {
             cluster.settle();
             finishWork(cluster::client, cluster::settle, cluster.probe(), sessionsKernel);
             cluster.skip(Duration.ofDays(31));

@@ -108,7 +108,8 @@ class SavedReplicasTest {
     }
 
     private static void finishWork(Path data) {
-        try (var cluster = SavedCluster.replicated(data, WRITTEN.plus(Duration.ofHours(20)))) {
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(20)))
+                .adopt()) {
             Client client = openPayments(cluster);
             cluster.settle();
             checkSession(client);
@@ -157,8 +158,8 @@ class SavedReplicasTest {
     private static void checkPrograms(Client client) {
         Till idle = client.lookup("idle", Till.class);
         assertThat(client.await(client.frontDesk().programs()))
-                .extracting(ProgramInfo::version, ProgramInfo::latestVersion)
-                .containsExactly(tuple(2, 2));
+                .extracting(ProgramInfo::name, ProgramInfo::version, ProgramInfo::latestVersion)
+                .containsExactly(tuple("adopter", 1, 1), tuple("shop", 2, 2));
         assertThat(client.await(idle.version())).isEqualTo("second");
         assertThat(client.await(idle.add(1))).isEqualTo(8);
         client.await(client.frontDesk().rollBack("shop", Optional.empty()));

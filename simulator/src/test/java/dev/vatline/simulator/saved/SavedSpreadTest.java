@@ -144,11 +144,14 @@ class SavedSpreadTest {
     }
 
     static void finishWork(Path data) {
-        finish(SavedCluster.spread(data, READ, null), 2);
+        finish(SavedCluster.spreadWithoutClassPath(data, READ, null).adopt(), 2);
     }
 
     static void restoreAndFinish(Path backup, Path data) {
-        finish(SavedCluster.spread(data, READ, Restore.open(backup)), 1);
+        finish(
+                SavedCluster.spreadWithoutClassPath(data, READ, Restore.open(backup))
+                        .adopt(),
+                1);
     }
 
     private static void finish(SavedCluster cluster, int dispatches) {

@@ -87,7 +87,8 @@ class SavedWaitingKeysTest {
     @Test
     void waitingCallsRunOnceAndInOrderAndTheirKeysThenAnswer(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-waiting-keys", data);
-        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofHours(1)))) {
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                .adopt()) {
             Client client = open(cluster);
             Diary ann = client.lookup("ann", Diary.class);
             Diary bob = client.lookup("bob", Diary.class);

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * A request for a vat. At most one of the three placements is present.
  *
- * @param program empty for the nodes' class path
+ * @param program empty for the test kit's class path, or for the program that has adopted the nodes' one
  * @param interfaceName what its first object is exported under, if its class has several remote interfaces
  * @param construction the message to its constructor
  */

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param version the one that runs. Versions are numbered from one.
  * @param latestVersion the highest that is stored
- * @param digest the running jar's SHA-256
+ * @param digest the running jar's SHA-256, with a suffix if it is trusted
+ * @param trusted whether the running version was deployed without the isolation checks
  * @param kernels how many kernels have it
  * @param changing whether an upgrade or a rollback is under way
  * @param reach the names of other programs' vats that its vats may use
@@ -17,6 +18,7 @@ public record ProgramInfo(
         int version,
         int latestVersion,
         String digest,
+        boolean trusted,
         int kernels,
         boolean changing,
         List<String> reach) {}

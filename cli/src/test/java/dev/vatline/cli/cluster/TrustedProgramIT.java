@@ -7,10 +7,13 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.cli.TestPrograms;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.LinkedList;
@@ -18,9 +21,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A careless program on the class path of real nodes, with the default heap. */
+/** A careless trusted program on real nodes, with the default heap. */
 @Timeout(300)
-class ClassPathIT {
+class TrustedProgramIT {
     enum Mistake {
         KEEPING_ARRAYS,
         KEEPING_SMALL_OBJECTS,
@@ -64,11 +67,29 @@ class ClassPathIT {
     }
 
     @Test
+    void aNodeRefusesItUnlessItsOwnFileAllowsIt() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(1))) {
+            LocalNode node = cluster.nodes().getFirst();
+            Files.writeString(
+                    node.configFile(), Files.readString(node.configFile()).replace("allow_trusted = true", ""));
+            node.restart();
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                assertThatThrownBy(() -> TestPrograms.trusted(client, CarelessVat.class))
+                        .hasMessageContaining("set allow_trusted = true");
+                assertThatThrownBy(() -> client.await(
+                                client.create("careless", Careless.class, Blueprint.of(CarelessVat.class))))
+                        .as("the class is on this node's class path")
+                        .hasMessageContaining("names no program");
+            }
+        }
+    }
+
+    @Test
     void itsRunawayTurnsAreUndoneAndItSeesNothingOfItsHost() {
         ClusterPlan plan = ClusterPlan.of(3).javaOptions(List.of("-Duser.timezone=America/Lima", "-Duser.language=tr"));
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(cluster.operatorOptions())) {
-            Careless vat = client.create("careless", Careless.class, Blueprint.of(CarelessVat.class));
+            Careless vat = client.create("careless", Careless.class, TestPrograms.trusted(client, CarelessVat.class));
             for (Mistake mistake : Mistake.values()) {
                 assertThatThrownBy(() -> client.await(vat.make(mistake))).hasMessageContaining("TurnAborted");
                 assertThat(client.await(vat.describe())).isEqualTo("MISTAKES: 0 at 00:00");
