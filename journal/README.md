@@ -24,7 +24,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |
 | [Large values](large-values.md) | Writing them in parts before any row mentions them, and holding the turn that makes one |
 | [Moving vats](moving-vats.md) | One rule that keeps order across a move, and what a large one costs |
-| [Retiring a kernel](retiring-kernels.md) | Merging a kernel into another, with its sessions and promises, while no sender waits |
+| [Closing kernels](closing-kernels.md) | Why a retired kernel is emptied and kept, and what is left of merges |
+| [Merging kernels](retiring-kernels.md) | How the third release retired a kernel, with its sessions and promises, while no sender waited |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |

@@ -455,3 +455,12 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | There and in `FullHeapTest`, a hoarding turn ends at its allowance, and not at half of the heap. `HeapBlameTest` makes its garbage while reading a saved value. | Only such a read may still pass the allowance. |
 | The class-path cases of `VersionsTest` and `SleepingObjectsTest` became `AdoptedObjectsTest`. Two objects that used to run are parked. | Their values would be guesses. |
 | The saved folders are opened with no class path, and adopted. Tests on real nodes deploy their vats. | That is what users must do. |
+## Changes that came with closing kernels
+
+| Test | Change | Verdict |
+|---|---|---|
+| `VatMover` | It accepted any kernel once its target was retired or abandoned. A move must now end in its target, or in the heir that some node's map named meanwhile | Stricter |
+| `RetiringOperator` | It also reopens kernels, and retires them out of regions that may be lost | Stricter |
+| `RetirementTest`, `MapInTwoRegionsTest`, `PlacementTest`, `LossOfARetiringKernelTest`, the audit's `retire` | They wait for a kernel to be closed and in its heir's region, and not for it to be gone. An old session stays in it | As strict |
+| `SpreadRetirementTest` | A lost region's kernels are retired before its nodes are drained. A kernel that is reopened stays in its new region | The stated behaviour |
+| `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `WrongFolderTest.soItDoesIfOnlyTwoOfItsReplicasMove` | Deleted | A kernel that is retired within its region moves no replica. The cases between regions remain |

@@ -1,4 +1,6 @@
-# Retiring a kernel
+# Merging kernels
+
+Only the third release (2836c65f) has this design, and the tests that its bugs' entries name. A retired kernel is now [closed](closing-kernels.md).
 
 **Problem.** Moving the vats out did not empty a kernel. It still had the places of its promises, which may stay open for months, its clients' sessions with
 their idempotency keys, a shard of the directory, and the rows by which its vats and objects are found. Every idle holder's handle still named it. So a cluster

@@ -8,9 +8,10 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
       - alert: VatlineKernelHasNoLeader
-        # When all of a kernel's nodes are down, its series end and are not zero.
+        # When all of a kernel's nodes are down, its series end and are not zero. So the map says which kernels there are.
         expr: >-
-          group by (job, kernel) (last_over_time(vatline_replica_serving[1h]))
+          group by (job, kernel) (
+            vatline_map_kernel or vatline_replica_serving or last_over_time(vatline_replica_serving{kernel="map"}[1d]))
           unless on (job, kernel) (vatline_replica_serving == 1)
         for: 15s
         labels: { severity: critical }

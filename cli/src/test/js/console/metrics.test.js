@@ -58,7 +58,7 @@ test("counters and tables follow the work", async (t) => {
 });
 
 test("the alerts name only metrics that exist", async () => {
-  const page = await (await get(webs[3], "/metrics")).text();
+  const page = (await Promise.all(webs.map(async (web) => (await get(web, "/metrics")).text()))).join("");
   const names = readFileSync("../../dist/alerts.yml", "utf8").match(/vatline_\w+/g) ?? [];
   assert.ok(names.length > 0);
   assert.deepEqual(
@@ -73,4 +73,13 @@ test("promtool finds nothing wrong", { skip: !hasPromtool && "it is not installe
   const input = await (await get(webs[3], "/metrics")).text();
   const { status, stderr } = spawnSync("promtool", ["check", "metrics"], { input, encoding: "utf8" });
   assert.equal(status, 0, stderr);
+});
+
+test("a kernel without a leader raises an alert for as long as it is in the map", {
+  skip: !hasPromtool && "promtool is not installed",
+}, () => {
+  const { status, stdout, stderr } = spawnSync("promtool", ["test", "rules", "console/alerts.test.yml"], {
+    encoding: "utf8",
+  });
+  assert.equal(status, 0, stdout + stderr);
 });

@@ -43,7 +43,7 @@ public enum Claim {
     EMPTY_FOLDERS("a cluster whose folders are all empty does not start anew"),
     PLACEMENT("a change of placement puts the replicas where it says"),
     MOVE("a moved vat is where it was sent, and its references stay equal"),
-    RETIRED_KERNEL("a retired kernel is closed, and no vat is listed in it"),
+    RETIRED_KERNEL("a retired kernel is closed until its region grows, and no vat is listed in it"),
     PARKED("a parked step holds its object until it is retried or failed"),
     ABANDON("abandoning frees the lost names, and keeps the others"),
     ABANDON_ORDER("nothing runs that had to follow a lost call"),

@@ -93,6 +93,17 @@ final class Crew {
         retire(kernels, fault, "--into", into);
     }
 
+    /** Gives an emptied region new nodes. It must get its old kernels back, and no new one. */
+    void reopen(String region, List<Integer> kernels, List<Newcomer> newcomers) {
+        emptiedRegions.remove(region);
+        addRegion(newcomers);
+        List<Integer> open = cluster.liveKernels()
+                .filter(kernel -> kernel.required("region").asString().equals(region) && !kernel.required("retired").asBoolean())
+                .map(kernel -> kernel.required("kernel").asInt())
+                .toList();
+        stage.expect(Claim.RETIRED_KERNEL, "the open kernels of " + region, kernels, open);
+    }
+
     /** The fault comes as the vats move out, and again once they have. */
     void retire(List<Integer> kernels, Fault fault, String... options) {
         String numbers = kernels.stream().map(String::valueOf).collect(joining(","));

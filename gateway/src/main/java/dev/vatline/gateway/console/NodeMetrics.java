@@ -1,5 +1,6 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.ClockReport;
@@ -42,6 +43,14 @@ final class NodeMetrics {
         writeReplicas(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeBacklogs(report.backlogs(), mayName, out);
+    }
+
+    /** Only the map's own replicas list the kernels, so the series do not grow with the square of the cluster. */
+    static void writeMap(NodeReport report, ClusterMap map, Exposition out) {
+        if (report.replicas().stream().anyMatch(replica -> replica.group() == Charter.KEEPERS)) {
+            out.gauge("vatline_map_kernel", "A kernel that should be serving, by the cluster's map.");
+            map.liveKernels().forEach(seat -> out.add(1, "kernel", Integer.toString(seat.kernel())));
+        }
     }
 
     private static void writeWork(Vitals vitals, Exposition out) {
