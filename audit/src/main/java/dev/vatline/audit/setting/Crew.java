@@ -98,7 +98,8 @@ final class Crew {
         emptiedRegions.remove(region);
         addRegion(newcomers);
         List<Integer> open = cluster.liveKernels()
-                .filter(kernel -> kernel.required("region").asString().equals(region) && !kernel.required("retired").asBoolean())
+                .filter(kernel -> kernel.required("region").asString().equals(region)
+                        && !kernel.required("retired").asBoolean())
                 .map(kernel -> kernel.required("kernel").asInt())
                 .toList();
         stage.expect(Claim.RETIRED_KERNEL, "the open kernels of " + region, kernels, open);

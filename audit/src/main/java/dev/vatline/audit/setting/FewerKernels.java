@@ -1,14 +1,14 @@
 package dev.vatline.audit.setting;
 
-import java.util.stream.Stream;
-import dev.vatline.audit.cluster.Newcomer;
 import dev.vatline.audit.cluster.Cluster;
 import dev.vatline.audit.cluster.Fault;
 import dev.vatline.audit.cluster.Faults;
+import dev.vatline.audit.cluster.Newcomer;
 import dev.vatline.audit.trial.Stage;
 import dev.vatline.audit.trial.Trial;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Kernels are retired during faults, and at last all those of a region, whose nodes are then drained. New nodes there reopen them. */
 final class FewerKernels implements Setting {
@@ -42,7 +42,9 @@ final class FewerKernels implements Setting {
         });
         us.forEach(node -> crew.drain(node, Fault.suddenKill(cluster, eu.get(1))));
         faults.inflict("kill eu");
-        List<Newcomer> returning = Stream.of("us-4", "us-5", "us-6").map(name -> cluster.prepare(name, "us")).toList();
+        List<Newcomer> returning = Stream.of("us-4", "us-5", "us-6")
+                .map(name -> cluster.prepare(name, "us"))
+                .toList();
         Changes.whileChanging(stage, () -> crew.reopen("us", List.of(3, 4, 5), returning));
     }
 }

@@ -91,7 +91,7 @@ public final class Monitoring {
                 "When a certificate that this node started with expires.");
         site.certificateExpiries().forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
-NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
+        NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
         Exporter exporter = site.exporter();
         if (exporter != null) {
             out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")

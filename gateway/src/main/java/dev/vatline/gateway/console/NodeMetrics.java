@@ -1,6 +1,5 @@
 package dev.vatline.gateway.console;
 
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.ClockReport;
@@ -10,6 +9,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

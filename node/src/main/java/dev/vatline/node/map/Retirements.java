@@ -22,6 +22,11 @@ record Retirements(CharterDraft draft, CheckIns roll) {
                 throw new Objection("there is no kernel " + kernel);
             }
             Seat seat = draft.kernels().get(kernel);
+            if (draft.replaced.get(kernel) instanceof Retiree earlier
+                    && !region.isEmpty()
+                    && !region.equals(regionOf(earlier.heir()))) {
+                put(earlier.withHeir(chooseHeir(seat, region, kernels)));
+            }
             if (draft.replaced.containsKey(kernel)) {
                 continue;
             }

@@ -165,6 +165,14 @@ class RetirementTest {
     }
 
     @Test
+    void aClosedKernelCanBeSentToAnotherRegion() {
+        retire("", 3);
+        operator.amend(new Amendment.Retire(List.of(3), "east"));
+        operator.awaitHealthy();
+        assertThat(world.leaderOf(3).name()).startsWith("east");
+    }
+
+    @Test
     void aClosedKernelIsOpenedOnRequest() {
         Client client = clientOn(0);
         Tally tally = client.await(Traffic.create(client, "tally", 1));
