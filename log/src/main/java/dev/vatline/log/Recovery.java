@@ -8,6 +8,7 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.CheckpointMigration;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Drafts;
@@ -222,7 +223,9 @@ final class Recovery {
         if (hasCheckpoint()) {
             requireSameMark();
             storage.checkpoints().takeBackTo(folder.folder(CHECKPOINT_PREFIX + generation), mark.position());
-            saved = SavedRows.load(openCheckpoint(generation), mark, tuning);
+            Checkpoint checkpoint = openCheckpoint(generation);
+            saved = SavedRows.load(
+                    checkpoint, CheckpointMigration.run(checkpoint, mark, tuning.overlayBytes()), tuning);
         }
         files.adopt(generation, pledge, salt);
         otherCheckpoints().forEach(folder::delete);

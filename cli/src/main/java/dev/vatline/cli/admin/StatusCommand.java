@@ -61,6 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
     record Status(
             String cluster,
             long mapVersion,
+            int clusterVersion,
             boolean serving,
             List<String> problems,
             List<String> waitingWork,
@@ -111,6 +112,7 @@ public final class StatusCommand implements Callable<Integer> {
         return new Status(
                 map.cluster(),
                 map.version(),
+                reports.clusterVersion(),
                 health.isServing(),
                 health.problems(),
                 Incidents.waitingWork(health, () -> operator.probe((_, _) -> {})),
@@ -157,8 +159,13 @@ public final class StatusCommand implements Callable<Integer> {
                                 ? "is healthy"
                                 : "is serving, but has work that needs an operator";
         System.out.printf(
-                "Cluster %s %s: nodes %d, kernels %d, map version %d.%n",
-                status.cluster, verdict, status.nodes.size(), status.kernels.size(), status.mapVersion);
+                "Cluster %s %s: nodes %d, kernels %d, map version %d, cluster version %d.%n",
+                status.cluster,
+                verdict,
+                status.nodes.size(),
+                status.kernels.size(),
+                status.mapVersion,
+                status.clusterVersion);
         int most = all ? Integer.MAX_VALUE : MOST_ROWS;
         status.waitingWork.forEach(work -> System.out.println("  " + work));
         status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));

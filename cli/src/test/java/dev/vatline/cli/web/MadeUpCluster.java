@@ -9,6 +9,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.CertificateExpiry;
@@ -56,7 +57,8 @@ final class MadeUpCluster {
                 IntStream.range(0, NODES)
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
-                        .toList());
+                        .toList(),
+                ClusterVersion.SUPPORTED);
     }
 
     static AdminReply.Reports withoutAsia(long seconds) {
@@ -67,7 +69,8 @@ final class MadeUpCluster {
                 all.placement(),
                 all.nodes().stream()
                         .filter(node -> !region(node.node()).equals("asia"))
-                        .toList());
+                        .toList(),
+                all.clusterVersion());
     }
 
     private static NodeReport report(int id, long seconds) {

@@ -16,17 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param position the last entry whose writes it holds
  * @param spaces those in which it may have rows that are not resident
  * @param pages how many pages of resident rows it has
- * @param runs the bounds of format 2's {@link Runs}, until they have been converted, and otherwise empty
  */
-public record Mark(LogPosition position, Members members, BitSet spaces, int pages, List<Long> runs) {
+public record Mark(LogPosition position, Members members, BitSet spaces, int pages) {
     static final byte[] KEY = {};
 
-    /** Format 1 has no resident rows, and format 2 has them in runs. */
-    private static final int VERSION = 4;
-
-    public Mark(LogPosition position, Members members, BitSet spaces, int pages) {
-        this(position, members, spaces, pages, List.of());
-    }
+    static final int VERSION = 4;
 
     /** For a checkpoint with no resident rows. */
     public Mark(LogPosition position, Members members, BitSet spaces) {
@@ -51,17 +45,14 @@ public record Mark(LogPosition position, Members members, BitSet spaces, int pag
                     "the checkpoint is in format " + version + ", and this release reads up to format " + VERSION;
             throw new UncheckedIOException(message, new IOException(message));
         }
-        return new Mark(
-                LogPosition.decode(in),
-                Members.decode(in),
-                BitSet.valueOf(in.bytes()),
-                version < 3 ? 0 : in.count(),
-                version < 2 ? List.of() : in.list(Decoder::amount));
+        return version < VERSION
+                ? CheckpointMigration.OldMark.read(bytes).mark()
+                : new Mark(LogPosition.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()), in.count());
     }
 
     public Cell toCell() {
         Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));
-        out.bytes(spaces.toByteArray()).number(pages).list(runs, (bound, list) -> list.number(bound));
+        out.bytes(spaces.toByteArray()).number(pages);
         return new Cell(KEY, out.finish(), false);
     }
 }

@@ -24,7 +24,7 @@ public final class OfflineRows implements Rows, Checkpoint {
 
     /** Makes a replica's resident rows readable, which its checkpoint has in pages. */
     public void unpack(Mark mark) {
-        Runs.convert(this, mark, Long.MAX_VALUE);
+        CheckpointMigration.run(this, mark, Long.MAX_VALUE);
         if (beneath == null || mark.pages() == 0) {
             return;
         }

@@ -25,7 +25,7 @@ public final class SavedRows {
 
     /** Reads the resident rows. If a replica with a larger heap wrote too many, some stop being resident. Blocks. */
     public static SavedRows load(Checkpoint checkpoint, Mark mark, LogTuning tuning) {
-        Mark current = Runs.convert(checkpoint, mark, tuning.overlayBytes());
+        Mark current = mark;
         List<RowPage> pages = new ArrayList<>();
         long bytes = 0;
         try (Checkpoint.Cursor cursor = checkpoint.scanAll(new byte[] {(byte) ReplicaRows.OWN_SPACE})) {

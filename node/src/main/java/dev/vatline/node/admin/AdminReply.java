@@ -36,7 +36,8 @@ public sealed interface AdminReply {
     }
 
     /** The map of the node that was asked, and the report of each node that answered it. */
-    record Reports(ClusterMap map, Seat keepers, Placement placement, List<NodeReport> nodes) implements AdminReply {
+    record Reports(ClusterMap map, Seat keepers, Placement placement, List<NodeReport> nodes, int clusterVersion)
+            implements AdminReply {
         /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
         public List<String> nodesBehind(long version) {
             Health health = new Health(this);
@@ -143,7 +144,7 @@ public sealed interface AdminReply {
                 reports.map.write(out.tag(3));
                 reports.keepers.write(out);
                 out.choice(reports.placement);
-                out.list(reports.nodes, NodeReport::write);
+                out.list(reports.nodes, NodeReport::write).number(reports.clusterVersion);
             }
             case Report(NodeReport report) -> report.write(out.tag(4));
             case Decided(int count) -> out.tag(5).number(count);
@@ -165,7 +166,8 @@ public sealed interface AdminReply {
                             ClusterMap.read(in),
                             Seat.read(in),
                             in.choice(Placement.values()),
-                            in.list(NodeReport::read));
+                            in.list(NodeReport::read),
+                            in.count());
                 case 4 -> new Report(NodeReport.read(in));
                 case 5 -> new Decided(in.count());
                 case 6 -> new Tokens(in.list(Token::read));

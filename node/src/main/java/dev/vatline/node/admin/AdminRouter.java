@@ -298,7 +298,11 @@ public final class AdminRouter {
         }
         nodes.sort(Comparator.comparingInt(NodeReport::node));
         return new AdminReply.Reports(
-                self.map(), self.charter().keepers(), self.charter().layout().placement(), nodes);
+                self.map(),
+                self.charter().keepers(),
+                self.charter().layout().placement(),
+                nodes,
+                self.charter().clusterVersion());
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

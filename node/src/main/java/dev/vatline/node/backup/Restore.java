@@ -112,7 +112,8 @@ public record Restore(Path folder, Manifest manifest) {
             if (!isCut && manifest.kernels().get(kernel).equals(KernelFile.NONE)) {
                 continue;
             }
-            if (manifest.needsMigration()) {
+            // A kernel that has lost history stops before its migrations, so its rows may be older than their copy.
+            if (manifest.needsMigration() || !isCut) {
                 withOldKernel(kernel, _ -> {}, old -> {
                     old.migrate();
                     list(reader, kernel, old::forEach);

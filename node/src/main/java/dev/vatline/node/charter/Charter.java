@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes the audit log's entries for the latest amendments. A node's copy can outlive the keepers' log, and its changes
  *     must not outlive their entries.
  * @param pastRights for each holder, those of its tokens that are gone
+ * @param clusterVersion see {@link ClusterVersion}
  */
 public record Charter(
         long fingerprint,
@@ -39,7 +40,8 @@ public record Charter(
         List<Token> tokens,
         int restoredKernels,
         List<AuditEntry> changes,
-        List<Grant> pastRights) {
+        List<Grant> pastRights,
+        int clusterVersion) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -47,7 +49,7 @@ public record Charter(
     public static final String FILE = "charter";
 
     /** A stored charter may be in an earlier one, so it is read through its migrations. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
 
     public Charter {
         firstMembers = List.copyOf(firstMembers);
@@ -65,7 +67,17 @@ public record Charter(
             List<List<Integer>> firstMembers,
             List<Token> tokens,
             int restoredKernels) {
-        this(fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, List.of(), List.of());
+        this(
+                fingerprint,
+                layout,
+                map,
+                keepers,
+                firstMembers,
+                tokens,
+                restoredKernels,
+                List.of(),
+                List.of(),
+                ClusterVersion.FIRST);
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -74,7 +86,21 @@ public record Charter(
                 new ArrayList<>(changes.subList(Math.max(0, changes.size() + 1 - most), changes.size()));
         latest.add(change);
         return new Charter(
-                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, latest, pastRights);
+                fingerprint,
+                layout,
+                map,
+                keepers,
+                firstMembers,
+                tokens,
+                restoredKernels,
+                latest,
+                pastRights,
+                clusterVersion);
+    }
+
+    public Charter withClusterVersion(int other) {
+        return new Charter(
+                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, changes, pastRights, other);
     }
 
     public Holders holders() {
@@ -169,8 +195,9 @@ public record Charter(
         return "%s (whose [cluster] settings have the fingerprint %016x)".formatted(map.cluster(), fingerprint);
     }
 
+    /** The format and the cluster's version keep their places in every later format. */
     public byte[] encode() {
-        Encoder out = new Encoder(1024).tag(FORMAT).number(fingerprint);
+        Encoder out = new Encoder(1024).tag(FORMAT).number(clusterVersion).number(fingerprint);
         layout.write(out);
         map.write(out);
         keepers.write(out);
@@ -183,6 +210,12 @@ public record Charter(
     public static Charter decode(byte[] bytes) {
         Charter charter = Decoder.whole(bytes, in -> {
             int format = in.tag();
+            int clusterVersion = format < FORMAT ? ClusterVersion.UNRECORDED : in.count();
+            if (clusterVersion > ClusterVersion.SUPPORTED) {
+                throw new MalformedException(
+                        "the cluster is at version %d, and this release has only version %d. Run a later release"
+                                .formatted(clusterVersion, ClusterVersion.SUPPORTED));
+            }
             if (format != FORMAT) {
                 throw Decoder.unknown("charter", format);
             }
@@ -195,7 +228,8 @@ public record Charter(
                     in.list(Token::read),
                     in.count(),
                     in.list(AuditEntries::read),
-                    in.list(from -> Grant.decode(from.bytes())));
+                    in.list(from -> Grant.decode(from.bytes())),
+                    clusterVersion);
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /** The next version of a charter, while it is being edited. */
 final class CharterDraft {
     Layout layout;
+    int clusterVersion;
     final List<Member> nodes;
 
     /** The keepers' seat, and then each kernel's. */
@@ -33,6 +34,7 @@ final class CharterDraft {
     CharterDraft(Charter base) {
         this.base = base;
         layout = base.layout();
+        clusterVersion = base.clusterVersion();
         nodes = new ArrayList<>(base.map().nodes());
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
@@ -76,6 +78,7 @@ final class CharterDraft {
                 && pastRights.equals(base.pastRights())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
+                && clusterVersion == base.clusterVersion()
                 && layout.equals(base.layout())) {
             return base;
         }
@@ -91,6 +94,7 @@ final class CharterDraft {
                 tokens,
                 base.restoredKernels(),
                 base.changes(),
-                pastRights);
+                pastRights,
+                clusterVersion);
     }
 }

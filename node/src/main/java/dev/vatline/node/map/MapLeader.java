@@ -123,6 +123,7 @@ public final class MapLeader {
     }
 
     void reported(int node, PeerMessage.CheckIn checkIn) {
+        roll.supports(node, checkIn.supportedVersion());
         measurements.add(node, checkIn.load());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
@@ -258,6 +259,7 @@ public final class MapLeader {
             return;
         }
         CharterDraft draft = new CharterDraft(latest);
+        draft.clusterVersion = Math.max(draft.clusterVersion, roll.commonVersion(latest.map()));
         for (Seat seat : settled) {
             if (seat.equals(latest.seat(seat.kernel()))
                     && new Retreats(draft, roll).of(seat).isEmpty()) {

@@ -3,6 +3,7 @@ package dev.vatline.node.map;
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.ListedMove;
@@ -117,7 +118,10 @@ public final class MapSync implements MapLeader.Outlet {
     /** The saved charter, or the first one if none is saved or its file is damaged. */
     public static Charter load(Storage storage, Charter founding) {
         byte[] saved = storage.load(Charter.FILE);
-        return saved == null ? founding : Migrations.readCharter(saved);
+        if (saved != null) {
+            return Migrations.readCharter(saved);
+        }
+        return storage.hasRunInOldFormat() ? founding.withClusterVersion(ClusterVersion.UNRECORDED) : founding;
     }
 
     public void start() {
@@ -223,7 +227,8 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load);
+            var report = new PeerMessage.CheckIn(
+                    pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, ClusterVersion.SUPPORTED);
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {

@@ -42,6 +42,7 @@ public final class Migrations {
         List<UnaryOperator<byte[]>> all = new ArrayList<>();
         all.add(FirstCharterFormat::migrate);
         all.add(PastRights::migrate);
+        all.add(FirstClusterVersion::migrate);
         return all;
     }
 
@@ -67,8 +68,8 @@ public final class Migrations {
     /** Reads a charter that this or any earlier release stored. */
     public static Charter readCharter(byte[] stored) {
         int format = new Decoder(stored).tag();
-        if (format < 1 || format > Charter.FORMAT) {
-            throw Decoder.unknown("charter", format);
+        if (format < 1 || format >= Charter.FORMAT) {
+            return Charter.decode(stored);
         }
         byte[] body = Arrays.copyOfRange(stored, 1, stored.length);
         for (UnaryOperator<byte[]> migration : ofCharters().subList(format - 1, Charter.FORMAT - 1)) {

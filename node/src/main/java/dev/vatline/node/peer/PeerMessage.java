@@ -201,7 +201,8 @@ public sealed interface PeerMessage {
      * @param filled a bit for each kernel whose replica there is not empty
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
      */
-    record CheckIn(List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load)
+    record CheckIn(
+            List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load, int supportedVersion)
             implements OfMap {}
 
     /**
@@ -318,12 +319,14 @@ public sealed interface PeerMessage {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
-            case CheckIn it ->
+            case CheckIn it -> {
                 it.load.write(out.tag(7)
                         .list(it.led, Progress::write)
                         .bytes(it.begun)
                         .bytes(it.filled)
                         .flag(it.needsProof));
+                out.number(it.supportedVersion);
+            }
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
             case Settled(Seat seat, long charterVersion) -> {
@@ -401,7 +404,9 @@ public sealed interface PeerMessage {
             case 58 -> new Accusation(Culprit.read(in));
             case 57 -> new Dismissal(in.number());
             case 6 -> new Lossy();
-            case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.bytes(), in.flag(), LoadReport.read(in));
+            case 7 ->
+                new CheckIn(
+                        in.list(Progress::read), in.bytes(), in.bytes(), in.flag(), LoadReport.read(in), in.count());
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
             case 10 -> new Settled(Seat.read(in), in.number());

@@ -17,6 +17,7 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Charter;
@@ -262,6 +263,18 @@ final class SavedCluster implements AutoCloseable {
                         .anyMatch(found -> Integer.parseInt(found.group(1)) >= number))
                 .map(Running::host)
                 .findFirst();
+    }
+
+    Host host(int node) {
+        return nodes.get(node).host();
+    }
+
+    Stream<ReplicaReport> replicas() {
+        return nodes.stream().flatMap(running -> running.node().replicas().stream());
+    }
+
+    Stream<Charter> charters() {
+        return nodes.stream().map(running -> running.node().charter());
     }
 
     Cut cutOff(Host node) {

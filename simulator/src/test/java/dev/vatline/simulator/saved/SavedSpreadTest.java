@@ -10,7 +10,9 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.FrameScan;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -18,10 +20,13 @@ import dev.vatline.values.Values;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Value;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -65,9 +70,25 @@ class SavedSpreadTest {
 
     @Test
     void exportsTheSavedBackup() {
+        assertExported(SavedFolders.HOME.resolve("format-3-backup"));
+    }
+
+    @Test
+    void exportsOldRowsThatThisReleaseCopiedFromAStoppedKernel(@TempDir Path copy) throws IOException {
+        SavedFolders.copy("format-3-backup", copy);
+        byte[] manifest = Files.readAllBytes(copy.resolve("manifest"));
+        manifest["vatline backup\n".length() + 1] = Store.VERSION;
+        int digested = manifest.length - 32;
+        ByteBuffer.wrap(manifest).put(digested, Tokens.sha256(Arrays.copyOf(manifest, digested)));
+        Files.write(copy.resolve("manifest-stopped"), manifest);
+
+        assertExported(copy);
+    }
+
+    private static void assertExported(Path folder) {
         List<String> vats = new ArrayList<>();
         List<String> steps = new ArrayList<>();
-        Restore.open(SavedFolders.HOME.resolve("format-3-backup")).list(new CutReader.Listener() {
+        Restore.openToList(folder).list(new CutReader.Listener() {
             @Override
             public void vat(long vat, String name, String program, int kernel) {
                 vats.add(name);

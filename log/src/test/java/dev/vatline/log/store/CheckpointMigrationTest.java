@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A checkpoint in format 2 keeps its resident rows in runs. They must all be there once it has been opened. */
-final class RunsTest {
+final class CheckpointMigrationTest {
     private static final LogTuning SMALL_STEPS = new LogTuning(4 << 10, 1 << 20, 1 << 20, 1 << 20, 1 << 10);
     private static final int SPACE = 7;
 
@@ -39,7 +39,7 @@ final class RunsTest {
             disk.writesUntilFailure = -1;
             SavedRows saved = load(disk);
             assertThat(saved.hasSpace(SPACE)).isTrue();
-            assertThat(saved.mark.runs()).isEmpty();
+            assertThat(disk.get(Mark.KEY)).startsWith(Mark.VERSION);
             assertThat(disk.rows.tailMap(Mark.KEY, false).keySet()).containsExactlyElementsOf(expected.keySet());
             expected.forEach((key, value) -> assertThat(
                             Objects.requireNonNull(saved.find(new Cell(key))).value())
@@ -56,7 +56,8 @@ final class RunsTest {
     }
 
     private static SavedRows load(Checkpoint disk) {
-        return SavedRows.load(disk, Objects.requireNonNull(Mark.of(disk)), SMALL_STEPS);
+        Mark mark = CheckpointMigration.run(disk, Objects.requireNonNull(Mark.of(disk)), SMALL_STEPS.overlayBytes());
+        return SavedRows.load(disk, mark, SMALL_STEPS);
     }
 
     /** Three runs of four batches each. Later runs replace and delete rows of earlier ones. */
