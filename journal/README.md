@@ -94,6 +94,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
 | [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result |
+| [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
 

@@ -12,4 +12,6 @@ Found by: an independent tester (a model), on real nodes.
 A label of nearly 4,096 characters leaves no room to derive one, so there the second object still ends with its process. At first the whole `publish` was refused.
 With 100,000 such labels it was refused too, as a model that read the code found, since they all went in one request. They now go 256 at a time.
 
-**Test.** `OwnObjectsTest.anObjectThatIsPassedBefore*`, `anObjectIsPublishedThough*` and `theLongestLabel*`.
+**Later.** When a process ends, its session drops each derived label whose object nothing else refers to. Holding those objects weakly was considered, but one could then be collected while the next process's request to publish it was on its way.
+
+**Test.** `OwnObjectsTest.restartsThatPass*`, `OwnObjectsTest.anObjectThatIsPassedBefore*`, `anObjectIsPublishedThough*` and `theLongestLabel*`.

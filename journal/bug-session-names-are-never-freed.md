@@ -10,6 +10,6 @@ Found by: an independent tester (a model), as a lead. The simulator confirms it.
 
 **Cost.** One more row for each holder in a shard. A holder can add 100,000 small rows a week to each.
 
-**Not fixed.** A name still keeps its row, and the kernel where it was first opened. A process asks the shard for the kernel, and attaches there later. If the name were freed in between, a second process could open it in another kernel, and each would run the same key once. A safe release needs the kernel to check each attachment against the shard's claim, which is a change of the protocol. A limit on an attach's age would not do, since a machine's steady clock stops while it is suspended.
+**Later.** The name itself is now [freed](session-names.md).
 
-**Tests.** `InheritedSessionsTest.aHoldersNamesCount*`. `OnceTest.anExpiredSessionsNameIsFree` is expected to fail.
+**Tests.** `InheritedSessionsTest.aHoldersNamesCount*` and `OnceTest.anExpiredSessionsNameIsFree`.

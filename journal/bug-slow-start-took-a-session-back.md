@@ -12,6 +12,8 @@ An attach that the network delivered seconds late still made its process seem th
 If over a second lies between the two, and the holder may be the newer within that doubt, the client is told to connect again.
 
 **Cost.** The clients' protocol changes, and a session's row gains a number. While a kernel's time runs at half speed, a process that waited longer to connect than the time between the two starts can be taken for the older. Its `connect` fails, and the next succeeds.
-So it is if the holder's own attach was late by more than that time, or if a round trip always takes a second more than it.
+So it is if a round trip takes a second more than that time, twice running.
+
+**Later.** One late attach had the same effect, even from a process that had died: it was saved as that much newer, and shut out its replacement. Now a first attach that is late is never taken, and its process must say it again.
 
 **Test.** `TakeOverTest`.

@@ -36,6 +36,8 @@ Otherwise a loop that looks up a payee for each request would take a round trip 
 
 **A refused request's results exist**, as failed promises. Calls that were already on their way find them, so the client no longer guesses at their first cause.
 
+`RandomRetriesTest` replays keyed requests through dying processes. The third release breaks their order on 7 of its 12 seeds. In its first form, whose promises took at most 0.7 s, that release passed.
+
 ## Stored keys
 
 `KeyFingerprints` migrates each key to one hash, marked as not exact. The arithmetic is unchanged, so a true retry still matches. The exception is a key of format 2 for a set of alike items, whose hash depended on their order:

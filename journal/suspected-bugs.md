@@ -21,8 +21,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 |---|---|
 | Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. Two turns near the limit on references can together fill the heap. |
 | Feeds | An entry with over 50,000 promises that a release saved can be too large to read. |
-| Sessions | After a late attach, the next process's first `connect` can fail. |
-| Labels | Each restart that passes an object before it publishes it leaves a label. |
 | Long steps | Seams and answers that come after a moving vat has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | JavaScript | If only a field of a result was awaited and then given up, the result is kept until it settles, and its failure is not listed. |

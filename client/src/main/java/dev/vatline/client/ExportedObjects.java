@@ -2,25 +2,24 @@ package dev.vatline.client;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.wire.session.Event.Published;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the client's own objects: by identity, by alias, by the kernel's name and by label. Any thread can use it. */
 final class ExportedObjects {
-    private static final String DERIVED = "\0";
-    private static final Pattern DERIVED_LABEL = Pattern.compile("(.*)" + DERIVED + "[0-9]+", Pattern.DOTALL);
 
     private final Holdings holdings;
     private final IdentityHashMap<Object, ExportedObject> byIdentity = new IdentityHashMap<>();
     private final Map<Long, ExportedObject> byName = new HashMap<>();
-    private final Map<String, ExportedObject> byLabel = new HashMap<>();
+    private final SortedMap<String, ExportedObject> byLabel = new TreeMap<>();
 
     ExportedObjects(Holdings holdings) {
         this.holdings = holdings;
@@ -76,11 +75,15 @@ final class ExportedObjects {
         ExportedObject passed = byIdentity.get(target.object());
         Held handle = passed == null || passed.isPublished() ? null : export(target);
         Map<String, ExportedObject> others = new LinkedHashMap<>();
-        String next = label + DERIVED + 0;
-        for (ExportedObject other = byLabel.get(next); other != null; other = byLabel.get(next)) {
-            other.target = target;
-            others.put(next, other);
-            next = label + DERIVED + others.size();
+        byLabel.subMap(label, label + "\1").forEach((derived, other) -> {
+            if (label.equals(Published.originOf(derived))) {
+                other.target = target;
+                others.put(derived, other);
+            }
+        });
+        String next = Published.derive(label, 0);
+        for (int number = 1; others.containsKey(next); number++) {
+            next = Published.derive(label, number);
         }
         // The kernel would refuse too long a label, and the object's own with it.
         if (handle != null && next.length() <= Limits.KEY_BYTES) {
@@ -112,8 +115,8 @@ final class ExportedObjects {
 
     /** An object with a derived label stands for the one with the label itself. That is inherited first, since labels come in order. */
     synchronized void noteLabelled(String label, ExportedObject export) {
-        Matcher derived = DERIVED_LABEL.matcher(label);
-        export.lastingName = (derived.matches() ? byLabel.getOrDefault(derived.group(1), export) : export).kernelName;
+        String origin = Published.originOf(label);
+        export.lastingName = (origin == null ? export : byLabel.getOrDefault(origin, export)).kernelName;
     }
 
     synchronized void name(ExportedObject export, long kernelName) {

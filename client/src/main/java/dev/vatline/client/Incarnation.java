@@ -39,6 +39,9 @@ final class Incarnation implements Line.Owner {
     final ClientScope scope;
     final RefusedRequests refusals = new RefusedRequests();
 
+    /** Runs if the kernel does not have this lasting session, which has expired or has yet to be opened there. */
+    Runnable claimAgain = () -> {};
+
     private final Environment environment;
     private final ClientOptions options;
     private final Leases leases = new Leases();
@@ -60,6 +63,7 @@ final class Incarnation implements Line.Owner {
 
     private long allowedBytes;
     private boolean resuming;
+    private boolean wasDisplaced;
     private boolean attached;
     private boolean holdsEvents;
     private boolean leaving;
@@ -170,7 +174,8 @@ final class Incarnation implements Line.Owner {
                 incarnation,
                 resuming,
                 receipts.seen(),
-                environment.loop().steadyMillis() - openedMillis)));
+                environment.loop().steadyMillis() - openedMillis,
+                wasDisplaced)));
     }
 
     @Override
@@ -221,6 +226,7 @@ final class Incarnation implements Line.Owner {
                 }
                 case ToClient.Preview preview -> previews.add(preview);
                 case ToClient.Displaced _ -> {
+                    wasDisplaced = true;
                     line.reopen();
                     return;
                 }
@@ -245,6 +251,11 @@ final class Incarnation implements Line.Owner {
             scope.intake.close(cut);
             outbox.dropUnsaved(cut.asNotRun());
             end(cut);
+        } else if (cause == ToClient.Cause.EXPIRED && !resuming && !isOwedLeave()) {
+            mayExist = false;
+            ticker.stop();
+            line.hangUp();
+            claimAgain.run();
         } else {
             end(leaving && outbox.isEmpty() ? ClientFailures.CLOSED : ClientFailures.unknown("SessionEnded", reason));
         }

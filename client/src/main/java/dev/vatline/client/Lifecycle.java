@@ -117,7 +117,7 @@ final class Lifecycle {
         session.end(ClientFailures.CLOSED);
     }
 
-    /** A lasting session stays in the kernel where it was first opened, whichever region its next process is in. */
+    /** A lasting session stays in the kernel where it was opened until it expires, whichever region its next process is in. */
     private void findSession(String name) {
         Incarnation asking = new Incarnation(options.named(null), environment);
         scout = asking;
@@ -132,11 +132,7 @@ final class Lifecycle {
                     asking.onLoop(asking::leave);
                     if (failure != null && failure.type().equals("Abandoned")) {
                         // The name's shard is on its way to another kernel.
-                        environment.loop().schedule(CLAIM_AGAIN_NANOS, () -> {
-                            if (!session.ended.isDone()) {
-                                findSession(name);
-                            }
-                        });
+                        findSessionLater(name);
                         return;
                     }
                     if (failure != null) {
@@ -147,8 +143,17 @@ final class Lifecycle {
                     }
                     session.route.learn(asking.route.map());
                     session.route.use(kernel.get());
+                    session.claimAgain = () -> findSessionLater(name);
                     session.start();
                 }));
+    }
+
+    private void findSessionLater(String name) {
+        environment.loop().schedule(CLAIM_AGAIN_NANOS, () -> {
+            if (!session.ended.isDone()) {
+                findSession(name);
+            }
+        });
     }
 
     private String patience() {

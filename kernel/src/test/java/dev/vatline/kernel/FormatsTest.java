@@ -173,7 +173,7 @@ class FormatsTest {
                 new Act.Publish("label", OBJECT),
                 new Act.AwaitRoom(OBJECT, PROMISE));
         List<FromClient> messages = List.of(
-                new FromClient.Attach("session", true, -3, false, 4, 5),
+                new FromClient.Attach("session", true, -3, false, 4, 5, true),
                 new FromClient.Request(
                         5, acts, new FromClient.Once("key", PROMISE, new Fingerprint(-5, 6, true)), TRACE),
                 new FromClient.Acknowledge(6),

@@ -35,7 +35,7 @@ public final class References {
         return new NamedResolver<>(handle);
     }
 
-    /** @param valueType null if it is to be learnt from the use of the resolver */
+    /** A client's own promise. With no type, that is learnt from the use of its resolver. */
     public static <T extends @Nullable Object> Deferred<T> deferred(
             NameHandle promise, NameHandle resolver, @Nullable Type valueType) {
         var type = new LearnedType();

@@ -98,6 +98,13 @@ public sealed interface Act {
     record RetryParked(String program) implements OfVat {}
 
     /**
+     * Makes a lasting session, unless this kernel has it. Only the system vat can.
+     *
+     * @param whenEnded the message that the host gets when the session ends, in place of any earlier one
+     */
+    record OpenSession(String holder, String name, byte[] whenEnded) implements OfVat {}
+
+    /**
      * Adds one to the times that the client holds a name. The client is told when a promise that it holds settles. A
      * result that its request does not keep costs less: a chain of such calls travels as one frame.
      */

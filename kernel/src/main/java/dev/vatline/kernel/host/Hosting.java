@@ -79,7 +79,8 @@ public final class Hosting {
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, moves, continuations, protocol);
         ParkedTurns parkedTurns = new ParkedTurns(store, vats);
-        Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, this::startMove, protocol);
+        Effects effects = new Effects(
+                store, vats, heap, continuations, parkedTurns, this::startMove, this::openSession, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
         heldTurns = new HeldTurns(store, vats, continuations, settings.caps().turnBytes());
         turns = new Turns(
@@ -98,10 +99,10 @@ public final class Hosting {
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists, protocol.unseen);
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
-        SessionRows rows = new SessionRows(heap);
+        SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
-        Sessions sessions =
-                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases);
+        Sessions sessions = new Sessions(
+                store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases, this::tellHost);
         requests = new Requests(
                 settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol, programs::isKernel);
         clients = new Clients(
@@ -109,7 +110,8 @@ public final class Hosting {
                 sessions,
                 events,
                 requests,
-                new Reports(store, settings.caps(), protocol.connections, sessions, events));
+                new Reports(store, settings.caps(), protocol.connections, sessions, events),
+                programs.hasDirectory());
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
         turns.residents = new Residents(vats, heap, sessions, protocol.homes);
@@ -143,14 +145,21 @@ public final class Hosting {
     public void audit(List<String> entry) {
         Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry);
         if (request != null) {
-            protocol.links
-                    .post(self, Fence.NONE, true)
-                    .fill(Continuation.toRetry(Names.host(self), request, null, true)
-                            .asCall());
-            protocol.router.endStep();
+            tellHost(request);
         }
     }
 
+    private void tellHost(Value message) {
+        protocol.links
+                .post(self, Fence.NONE, true)
+                .fill(Continuation.toRetry(Names.host(self), message, null, true)
+                        .asCall());
+        protocol.router.endStep();
+    }
+
+    private void openSession(Act.OpenSession open) {
+        clients.open(open);
+    }
     /** The protocol is made before the list, which needs it. */
     private final class LateFailureList implements FailureList {
         @Override

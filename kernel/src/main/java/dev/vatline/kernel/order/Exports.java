@@ -79,6 +79,12 @@ public final class Exports {
         }
     }
 
+    /** Whether nothing refers to a session's own object but one of its rows, and perhaps its client. */
+    public boolean isHeldByOneRow(Entry own) {
+        Export export = find(own.handle.name);
+        return export != null && export.count == own.handle.weight && own.mentions == (own.kept > 0 ? 2 : 1);
+    }
+
     /**
      * Subtracts from a count. An object that nothing holds is collected behind the calls in its vat's inbox.
      *

@@ -8,6 +8,7 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.store.ArrivedParts;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.PartPackets;
@@ -38,11 +39,14 @@ public final class Clients {
     private final Sessions sessions;
     private final Events events;
     private final Requests requests;
+    private final boolean hasDirectory;
     private final Reports reports;
     private final Map<Long, Attachment> connections = new HashMap<>();
     private final List<Output> farewells = new ArrayList<>();
 
-    public Clients(Store store, Sessions sessions, Events events, Requests requests, Reports reports) {
+    public Clients(
+            Store store, Sessions sessions, Events events, Requests requests, Reports reports, boolean hasDirectory) {
+        this.hasDirectory = hasDirectory;
         this.store = store;
         this.reports = reports;
         this.sessions = sessions;
@@ -85,6 +89,10 @@ public final class Clients {
     public long flowOf(long connection) {
         Attachment attachment = connections.get(connection);
         return attachment == null ? Names.NONE : attachment.session;
+    }
+
+    public void open(Act.OpenSession open) {
+        sessions.open(open);
     }
 
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
@@ -160,11 +168,13 @@ public final class Clients {
         }
         Session session = sessions.find(attachment.principal, attach);
         boolean returns = session != null && session.hasIncarnation && session.incarnation == attach.incarnation();
-        if (attach.resume() && !returns) {
+        if (!returns && (attach.resume() || (session == null && attach.lasting() && hasDirectory))) {
             turnAway(attachment, attach, session);
             return;
         }
-        session = session == null ? sessions.add(attachment.principal, attach) : session;
+        session = session == null
+                ? sessions.add(attachment.principal.name(), attach.session(), attach.lasting())
+                : session;
         if (returns && attach.eventsSeen() > session.events.tail()) {
             end(
                     attachment,
@@ -183,8 +193,11 @@ public final class Clients {
             return;
         }
         long lateMillis = store.timeMillis() - attachment.welcomedMillis;
-        if (!returns && lateMillis > TIE_MILLIS && isHeldByALaterProcess(session, openedMillis - lateMillis)) {
-            // It may be that much older than it said. If it is alive, it will say again.
+        boolean mayWin = (attach.isAskedAgain() || !attach.lasting())
+                && !isHeldByALaterProcess(session, openedMillis - lateMillis);
+        if (!returns && lateMillis > TIE_MILLIS && !mayWin) {
+            // It may be that much older than it said, and would shut out a later process.
+            // If it is alive, it will say again.
             dismiss(attachment, new ToClient.Displaced());
             return;
         }

@@ -113,7 +113,7 @@ public final class Requests {
             breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
         }
         if (breach == null && once != null) {
-            breach = check(session, once, request.acts());
+            breach = check(once, request.acts());
         }
         IdempotencyKeys.First first = once == null ? null : keys.find(session, once.key());
         if (once != null && first != null) {
@@ -206,7 +206,7 @@ public final class Requests {
         }
     }
 
-    private Outcome.@Nullable Failure check(Session session, FromClient.Once once, List<Act> acts) {
+    private static Outcome.@Nullable Failure check(FromClient.Once once, List<Act> acts) {
         if (once.key().length() > Limits.KEY_BYTES) {
             return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
         }

@@ -1,12 +1,15 @@
 package dev.vatline.kernel.session;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a session remembers across its incarnations: published objects, and the rows of its {@link IdempotencyKeys}. */
 public final class SessionRows {
@@ -19,9 +22,13 @@ public final class SessionRows {
     /** Only {@link WaitingKeys} has these. */
     static final byte DETOUR = 6;
 
-    private final Heap heap;
+    private static final byte[] WHEN_ENDED = {7};
 
-    public SessionRows(Heap heap) {
+    private final Heap heap;
+    private final Protocol protocol;
+
+    public SessionRows(Heap heap, Protocol protocol) {
+        this.protocol = protocol;
         this.heap = heap;
     }
 
@@ -41,6 +48,29 @@ public final class SessionRows {
                         new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8),
                         row.value().references()[0]))
                 .toList();
+    }
+
+    /** A derived label is only for the references that were given out under it. */
+    List<Event.Published> unusedDerivedLabels(Session session) {
+        return published(session).stream()
+                .filter(each ->
+                        Event.Published.originOf(each.label()) != null && isHeldByOneRow(session, each.object()))
+                .toList();
+    }
+
+    private boolean isHeldByOneRow(Session session, long object) {
+        Entry entry = protocol.clists.peek(session.id, object);
+        return entry != null && protocol.exports.isHeldByOneRow(entry);
+    }
+
+    void setWhenEnded(Session session, byte[] message) {
+        heap.put(session.id, session.id, WHEN_ENDED, new Value(message, Value.EMPTY.references()));
+    }
+
+    /** What its host must be told when it ends. */
+    @Nullable
+    Value whenEnded(Session session) {
+        return session.isLasting ? heap.row(session.id, WHEN_ENDED) : null;
     }
 
     /** Removes some of its rows, and returns whether there may be more. */

@@ -16,7 +16,9 @@ import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
@@ -39,6 +42,7 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
+    private final Consumer<Value> tellHost;
     private final Aliases aliases;
 
     private final Table<Session> sessions;
@@ -55,7 +59,9 @@ public final class Sessions {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
-            Aliases aliases) {
+            Aliases aliases,
+            Consumer<Value> tellHost) {
+        this.tellHost = tellHost;
         this.aliases = aliases;
         this.store = store;
         this.settings = settings;
@@ -81,15 +87,26 @@ public final class Sessions {
 
     @Nullable
     Session find(Principal principal, FromClient.Attach attach) {
-        byte[] id = store.rows().get(nameKey(principal, attach));
+        return find(nameKey(principal, attach));
+    }
+
+    private @Nullable Session find(byte[] nameKey) {
+        byte[] id = store.rows().get(nameKey);
         return id == null ? null : edit(Decoder.whole(id, Decoder::name));
     }
 
-    Session add(Principal principal, FromClient.Attach attach) {
-        long id = vats.add(new Vat(store.fresh(Names.Kind.RECORD), attach.session(), "", true)).id;
-        byte[] nameKey = nameKey(principal, attach);
+    Session add(String holder, String name, boolean isLasting) {
+        long id = vats.add(new Vat(store.fresh(Names.Kind.RECORD), name, "", true)).id;
+        byte[] nameKey = nameKey(holder, name, isLasting);
         store.rowsToChange().insert(nameKey, new Encoder().name(id).finish());
-        return sessions.add(id, 0, new Session(id, nameKey, attach.lasting()));
+        Session session = sessions.add(id, 0, new Session(id, nameKey, isLasting));
+        watch(session, false);
+        return session;
+    }
+
+    void open(Act.OpenSession open) {
+        Session session = find(nameKey(open.holder(), open.name(), true));
+        rows.setWhenEnded(session == null ? add(open.holder(), open.name(), true) : session, open.whenEnded());
     }
 
     /** Starts an incarnation, in place of any other. */
@@ -281,6 +298,13 @@ public final class Sessions {
         session.savedRequest = 0;
         session.keptNames = 0;
         session.hasClaims = mayGoOn;
+        if (mayGoOn && vats.edit(session.id).inbox.length() == 0) {
+            // A call in the inbox does not count as a reference.
+            for (Event.Published unused : rows.unusedDerivedLabels(session)) {
+                openCalls.claim(session, unused.object());
+                rows.publish(session, unused.label(), Names.NONE);
+            }
+        }
         List<Event.Published> published = mayGoOn ? rows.published(session) : List.of();
         openCalls.restart(
                 session, published.stream().mapToLong(Event.Published::object).toArray());
@@ -293,7 +317,11 @@ public final class Sessions {
         if (isNamed(session)) {
             store.rowsToChange().delete(session.nameKey);
         }
+        Value whenEnded = rows.whenEnded(session);
         vats.end(session.id);
+        if (whenEnded != null) {
+            tellHost.accept(whenEnded);
+        }
     }
 
     private void watch(Session session, boolean isConnected) {
@@ -312,11 +340,15 @@ public final class Sessions {
     }
 
     static byte[] nameKey(Principal principal, FromClient.Attach attach) {
+        return nameKey(principal.name(), attach.session(), attach.lasting());
+    }
+
+    private static byte[] nameKey(String holder, String name, boolean isLasting) {
         return new Encoder()
                 .tag(Space.SESSION_NAMES.code())
-                .text(principal.name())
-                .flag(attach.lasting())
-                .text(attach.session())
+                .text(holder)
+                .flag(isLasting)
+                .text(name)
                 .finish();
     }
 }

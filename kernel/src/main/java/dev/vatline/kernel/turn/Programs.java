@@ -63,6 +63,11 @@ public interface Programs {
         return true;
     }
 
+    /** Whether the hosts open lasting sessions, so that each is in one kernel. If not, a client's first attach does. */
+    default boolean hasDirectory() {
+        return false;
+    }
+
     /** These programs, with their turns run by {@code turns}. */
     default Programs runningWith(Function<Delivery, Turn> turns) {
         return new Programs() {
@@ -79,6 +84,11 @@ public interface Programs {
             @Override
             public boolean isRetiring(int kernel) {
                 return Programs.this.isRetiring(kernel);
+            }
+
+            @Override
+            public boolean hasDirectory() {
+                return Programs.this.hasDirectory();
             }
 
             @Override

@@ -34,6 +34,7 @@ public final class Effects {
     private final Continuations continuations;
     private final ParkedTurns parkedTurns;
     private final Consumer<Act.MoveVat> moveVat;
+    private final Consumer<Act.OpenSession> openSession;
     private final Exports exports;
     private final Homes homes;
     private final Sending sending;
@@ -46,8 +47,10 @@ public final class Effects {
             Continuations continuations,
             ParkedTurns parkedTurns,
             Consumer<Act.MoveVat> moveVat,
+            Consumer<Act.OpenSession> openSession,
             Protocol protocol) {
         this.moveVat = moveVat;
+        this.openSession = openSession;
         this.store = store;
         this.vats = vats;
         this.heap = heap;
@@ -209,6 +212,7 @@ public final class Effects {
                 }
             }
             case Act.RetryParked(String program) -> installed(program);
+            case Act.OpenSession open -> openSession.accept(open);
             case Act.MoveVat move -> moveVat.accept(move);
             case Act.Locate(long object) -> sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {

@@ -154,6 +154,7 @@ public final class Rules {
                 roots.add(make.root());
                 check(new Value(make.state(), Value.EMPTY.references()));
             }
+            case Act.OpenSession _ -> require(Names.isHost(actor.object()), "cannot open sessions", actor.object());
             case Act.RetryParked _ ->
                 require(Names.isHost(actor.object()), "cannot retry parked turns", actor.object());
             case Act.EndVat(long object) -> {

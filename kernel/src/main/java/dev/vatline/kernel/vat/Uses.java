@@ -90,6 +90,7 @@ final class Uses {
                     Act.Locate _,
                     Act.MoveVat _,
                     Act.RetryParked _,
+                    Act.OpenSession _,
                     Act.Release _,
                     Act.Publish _ -> {}
         }

@@ -66,6 +66,15 @@ public interface Host extends FrontDesk {
     /** At the shard of the session's name. */
     Promise<Integer> holdSession(String holder, String name, int kernel);
 
+    /** At the kernel that the shard has chosen for it. */
+    Promise<Void> openSession(String holder, String name, long claim);
+
+    /** From a host's own kernel, with the latest claim that the session had. */
+    void sessionEnded(String holder, String name, long claim);
+
+    /** At the shard of the session's name. */
+    Promise<Void> freeSession(String holder, String name, long claim);
+
     /** At the key's shard. */
     Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 

@@ -31,6 +31,9 @@ interface HostSteps {
     /** Waiting for this counts as a look at the lookup of a retry, which has no other use. */
     void lookedUpAgain();
 
+    /** Waiting for this keeps an abandoned kernel's failure off the operator's list. Nothing is left to open or free there. */
+    void sessionNoted();
+
     void forgetKey(KeyedCalls.Key key);
 
     Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result);

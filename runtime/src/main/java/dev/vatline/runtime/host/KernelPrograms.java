@@ -96,6 +96,11 @@ public final class KernelPrograms implements Programs {
     }
 
     @Override
+    public boolean hasDirectory() {
+        return true;
+    }
+
+    @Override
     public boolean isKernel(int kernel) {
         return kernel < topology.regions().size();
     }

@@ -12,11 +12,13 @@ import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,20 +38,14 @@ import org.jspecify.annotations.Nullable;
  * Builder}, a {@link Loading} or a {@link Registry}.
  */
 public final class SystemObject extends Reception {
-    private record SessionName(String holder, String name) {}
-
     private record UnusedTicket(String holder, Timer expiry) {}
 
     private static final Duration SHORTEST_TICKET_LIFETIME = Duration.ofMinutes(1);
     private static final Duration LONGEST_TICKET_LIFETIME = Duration.ofMinutes(10);
 
-    /** How many new names a holder may use in {@link #SESSION_NAMES_PERIOD}. A name is never freed, since a process may be on its way to its kernel. */
-    static final int MOST_SESSION_NAMES = 100_000;
-
-    private static final Duration SESSION_NAMES_PERIOD = Duration.ofDays(7);
-
     private final Table<String, Shard.Listing> vats = table();
-    private final Table<SessionName, Integer> sessions = table();
+    private final Table<SessionNames.Name, Integer> sessions = table();
+    private final Table<SessionNames.Name, Long> sessionClaims = table();
     private final Table<String, Integer> sessionsByHolder = table();
 
     /** When each of those counts began, unless an earlier version began it. */
@@ -98,35 +94,36 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Integer> holdSession(String holder, String name, int kernel) {
         requireHost();
-        int earlier = sessions.getOrDefault(new SessionName(holder, name), -1);
-        boolean isNew = earlier < 0 || hosts.topology().isAbandoned(earlier);
-        Refusal refusal = isNew ? lostKeys().refusalOfSession(name, earlier) : null;
-        if (refusal != null) {
-            return Promise.failed(refusal);
-        }
-        if (earlier < 0 && sessionsByHolder.getOrDefault(holder, 0) >= MOST_SESSION_NAMES) {
-            Instant since = sessionsCountedSince.getOrDefault(holder, Instant.EPOCH);
-            if (now().isBefore(since.plus(SESSION_NAMES_PERIOD))) {
-                throw new Refusals.NotAllowed(holder + " has used too many session names in a week: reuse one");
-            }
-            sessionsByHolder.remove(holder);
-        }
-        return listSession(holder, name, kernel);
+        return sessionNames().claim(new SessionNames.Name(holder, name), kernel, uniqueId(), lostKeys());
     }
 
-    private Promise<Integer> listSession(String holder, String name, int kernel) {
-        SessionName session = new SessionName(holder, name);
-        if (!sessions.containsKey(session)) {
-            int counted = sessionsByHolder.getOrDefault(holder, 0);
-            if (counted == 0) {
-                sessionsCountedSince.put(holder, now());
-            }
-            sessionsByHolder.put(holder, counted + 1);
-            sessions.put(session, kernel);
-        } else if (hosts.topology().isAbandoned(sessions.getOrDefault(session, kernel))) {
-            sessions.put(session, kernel);
-        }
-        return Promise.of(sessions.getOrDefault(session, kernel));
+    @Override
+    public Promise<Void> openSession(String holder, String name, long claim) {
+        requireHost();
+        Value whenEnded = Values.message("sessionEnded", List.of(holder, name, claim), hosts.scope());
+        hosts.scope().add(new Act.OpenSession(holder, name, whenEnded.bytes()), 0);
+        return Promise.done();
+    }
+
+    @Override
+    public void sessionEnded(String holder, String name, long claim) {
+        requireHost();
+        after(hosts.shardOf(name).freeSession(holder, name, claim)).sessionNoted();
+    }
+
+    @Override
+    public Promise<Void> freeSession(String holder, String name, long claim) {
+        requireHost();
+        sessionNames().free(new SessionNames.Name(holder, name), claim);
+        return Promise.done();
+    }
+
+    @Override
+    public void sessionNoted() {}
+
+    private SessionNames sessionNames() {
+        return new SessionNames(
+                sessions, sessionClaims, sessionsByHolder, sessionsCountedSince, hosts, this::waitFor, now());
     }
 
     @Override
@@ -657,7 +654,7 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<List<String>> inheritSession(String holder, String name, int kernel) {
         requireHost();
-        var _ = listSession(holder, name, kernel);
+        var _ = sessionNames().list(new SessionNames.Name(holder, name), kernel, uniqueId());
         return Promise.of(List.of());
     }
 

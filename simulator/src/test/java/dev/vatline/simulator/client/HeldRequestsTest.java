@@ -124,6 +124,19 @@ class HeldRequestsTest extends ClientTestBase {
     }
 
     @Test
+    void itHearsOfAPromiseThatWasReleasedAndCameAgain() {
+        Promise<Long> code = bob.pending();
+        var wrapped = bob.wrap(code);
+        Promise<Long> echo = client.once("key", () -> cy.echo(code));
+        client.release(code);
+        assertThat(client.await(wrapped)).hasSize(1);
+
+        var _ = bob.decide(7);
+
+        assertThat(client.await(echo)).isEqualTo(7);
+    }
+
+    @Test
     void itIsSentThoughItsPromiseFails() {
         Promise<Void> passing = client.once("passing", () -> cy.setNext(slow));
         Promise<Integer> calling = client.once("calling", () -> slow.note(1));

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotency key belongs to one request. */
 class OnceTest extends ClientTestBase {
@@ -328,8 +327,6 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            "the directory is never told that a session has expired, so its name keeps its row and its kernel for ever")
     void anExpiredSessionsNameIsFree() {
         client.awaitSaved();
         client.close();

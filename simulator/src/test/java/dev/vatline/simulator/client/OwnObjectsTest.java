@@ -115,6 +115,25 @@ class OwnObjectsTest extends ClientTestBase {
     }
 
     @Test
+    void restartsThatPassAnObjectBeforePublishingItLeaveOnlyWhatIsReferredTo() {
+        Desk keeper = desk(other, "keeper", WEST);
+        Desk desk = desk(other, "desk", WEST);
+        List<Long> objects = new ArrayList<>();
+        for (int run = 0; run < 12; run++) {
+            Client client = process.restart();
+            Desk.Listener listener = Promise::of;
+            client.await(client.lookup(run == 3 ? "keeper" : "desk", Desk.class).listen(listener));
+            client.publish("ear", Desk.Listener.class, listener);
+            world.settle();
+            objects.add(world.census().objects());
+        }
+
+        assertThat(objects.subList(6, 12)).containsOnly(objects.get(6));
+        assertThat(List.of(other.await(keeper.announce(7)), other.await(desk.announce(7))))
+                .containsOnly(7L);
+    }
+
+    @Test
     void theLongestLabelIsTakenOverThoughNoneCanBeDerivedFromIt() {
         String label = "x".repeat(Limits.KEY_BYTES);
         Desk desk = desk(other, "desk", WEST);

@@ -89,7 +89,7 @@ class RandomRetriesTest extends ClientTestBase {
         operator.await(operator.lookup("guide " + desk, Desk.class)
                 .setNext(late.promise().as(Desk.class)));
         world.after(
-                Duration.ofMillis(random.nextInt(700)),
+                Duration.ofMillis(random.nextInt(random.nextBoolean() ? 700 : 7_000)),
                 () -> late.resolver().resolve(operator.lookup("desk " + desk, Desk.class)));
         return client.lookup("guide " + desk, Desk.class).next();
     }

@@ -97,6 +97,45 @@ class TakeOverTest extends ClientTestBase {
         assertThat(newer.client().ended()).isNotDone();
     }
 
+    @Test
+    void aLateAttachDoesNotShutOutAProcessThatBeganMeanwhile() {
+        SimulatedClient older = teller("older");
+        delayAttachOf(older);
+        world.run(Duration.ofSeconds(2));
+        SimulatedClient newer = teller("newer");
+        var cut = cutOff(newer);
+        older.client().abort();
+        world.run(LATE);
+
+        cut.mend();
+
+        desk(newer.client(), "first", WEST);
+    }
+
+    @Test
+    void aProcessWhoseClaimHasExpiredDoesNotOpenASecondSession() {
+        SimulatedClient older = teller("older");
+        List<Cut> cuts = new ArrayList<>();
+        world.network().tap((from, _, packet) -> {
+            if (from == older.host() && cuts.isEmpty() && isNamedAttach(packet)) {
+                cuts.add(cutOff(older));
+            }
+        });
+        world.runUntil(() -> !cuts.isEmpty());
+        world.run(Duration.ofSeconds(5));
+        world.skip(Duration.ofDays(8));
+        Client newer = world.clientProcess("newer", "west", options -> options.named("teller"))
+                .client();
+        assertThat(newer.kernel()).isBetween(WEST, SOUTH - 1);
+
+        cuts.getFirst().mend();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(List.of(older.client(), newer))
+                .filteredOn(client -> !client.ended().isDone())
+                .hasSize(1);
+    }
+
     /** Runs until a process attaches to the named session. That, and all that it sends for three seconds, is late. */
     private void delayAttachOf(SimulatedClient process) {
         List<Host> slowed = new ArrayList<>();

@@ -48,7 +48,7 @@ public interface FrontDesk extends Remote {
     /** The result is the vat's entry, once it runs in its new kernel. If that fails, it goes on where it was. */
     Promise<Directory.Entry> move(Move move);
 
-    /** The kernel that has the caller's lasting session of this name. The first kernel to be asked gets it. */
+    /** The kernel that has the caller's lasting session of this name. If none has, it is opened in the one that is asked. */
     Promise<Integer> claimSession(String name);
 
     /**

@@ -5,6 +5,9 @@ import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that a client must handle once, in order.
@@ -21,7 +24,21 @@ public sealed interface Event {
     record Lease(long firstSerial, int serials) implements Event {}
 
     /** An object that an earlier incarnation {@linkplain Act.Publish published}. These come before its leases. */
-    record Published(String label, long object) implements Event {}
+    record Published(String label, long object) implements Event {
+        private static final String SEPARATOR = "\0";
+        private static final Pattern DERIVED = Pattern.compile("(.*)" + SEPARATOR + "[0-9]+", Pattern.DOTALL);
+
+        /** The label for a further name of the object that has {@code label}. */
+        public static String derive(String label, int number) {
+            return label + SEPARATOR + number;
+        }
+
+        /** The label that this one was derived from, if any. */
+        public static @Nullable String originOf(String label) {
+            Matcher derived = DERIVED.matcher(label);
+            return derived.matches() ? derived.group(1) : null;
+        }
+    }
 
     /**
      * A promise has settled. When a value brings the client promises that have already settled, their events follow it

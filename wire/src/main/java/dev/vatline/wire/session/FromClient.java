@@ -19,18 +19,26 @@ public sealed interface FromClient {
      * Opens a session, or returns to it.
      *
      * @param session its name within this kernel
-     * @param lasting whether it outlives its process, for another to take over
+     * @param lasting whether it outlives its process, for another to take over. The directory must have opened it.
      * @param incarnation a random number, the same for the life of one client process
      * @param resume false until this incarnation has heard {@link ToClient.Attached}. Without it, the process takes
      *     the session over. With it, a session that has expired or been taken over is {@link ToClient.Ended}.
      * @param eventsSeen the number of the last event that this incarnation has handled
      * @param ageMillis how long ago the process began to open the session, so that a slow start cannot take it from a later one
+     * @param isAskedAgain whether it has been {@link ToClient.Displaced}. Then it can be taken even if it is late, as on a slow link.
      */
-    record Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen, long ageMillis)
+    record Attach(
+            String session,
+            boolean lasting,
+            long incarnation,
+            boolean resume,
+            long eventsSeen,
+            long ageMillis,
+            boolean isAskedAgain)
             implements FromClient {
         /** For a process that has only just begun. */
         public Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen) {
-            this(session, lasting, incarnation, resume, eventsSeen, 0);
+            this(session, lasting, incarnation, resume, eventsSeen, 0, false);
         }
     }
 
@@ -97,7 +105,8 @@ public sealed interface FromClient {
                         .number(attach.incarnation)
                         .flag(attach.resume)
                         .number(attach.eventsSeen)
-                        .number(attach.ageMillis);
+                        .number(attach.ageMillis)
+                        .flag(attach.isAskedAgain);
             case Request request ->
                 out.tag(1)
                         .number(request.sequence)
@@ -116,7 +125,7 @@ public sealed interface FromClient {
         quota.takeMessage();
         int tag = in.tag();
         return switch (tag) {
-            case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number(), in.number());
+            case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number(), in.number(), in.flag());
             case 1 ->
                 new Request(
                         in.number(),

@@ -1,0 +1,75 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+
+/**
+ * One shard's record of which kernel has each lasting session. Every claim of a name has that kernel open the session, under a new
+ * number, which the kernel sends back when the session ends. Only the latest number frees the name, so no name is ever open in two.
+ *
+ * @param claims the latest of each name, unless an earlier release made it
+ * @param counts of each holder's new names
+ * @param countedSince when each of those counts began, unless an earlier release began it
+ */
+record SessionNames(
+        Table<Name, Integer> kernels,
+        Table<Name, Long> claims,
+        Table<String, Integer> counts,
+        Table<String, Instant> countedSince,
+        Hosts hosts,
+        Waits waits,
+        Instant now) {
+    /** Each holder has its own. */
+    record Name(String holder, String name) {}
+
+    /** How many new names a holder may use in {@link #PERIOD}. */
+    static final int MOST_NEW = 100_000;
+
+    private static final Duration PERIOD = Duration.ofDays(7);
+
+    /** The kernel of a name, which is {@code wished} if it has none. */
+    Promise<Integer> claim(Name name, int wished, long claim, LostKeys lost) {
+        int earlier = kernels.getOrDefault(name, -1);
+        boolean isNew = earlier < 0 || hosts.topology().isAbandoned(earlier);
+        Refusal refusal = isNew ? lost.refusalOfSession(name.name, earlier) : null;
+        if (refusal != null) {
+            return Promise.failed(refusal);
+        }
+        if (earlier < 0 && counts.getOrDefault(name.holder, 0) >= MOST_NEW) {
+            if (now.isBefore(
+                    countedSince.getOrDefault(name.holder, Instant.EPOCH).plus(PERIOD))) {
+                throw new Refusals.NotAllowed(name.holder + " has used too many session names in a week: reuse one");
+            }
+            counts.remove(name.holder);
+        }
+        return Promise.of(list(name, wished, claim));
+    }
+
+    /** As {@link #claim}, but it refuses nothing. */
+    int list(Name name, int wished, long claim) {
+        Integer earlier = kernels.get(name);
+        if (earlier == null) {
+            int counted = counts.getOrDefault(name.holder, 0);
+            if (counted == 0) {
+                countedSince.put(name.holder, now);
+            }
+            counts.put(name.holder, counted + 1);
+        }
+        int kernel = earlier == null || hosts.topology().isAbandoned(earlier) ? wished : earlier;
+        kernels.put(name, kernel);
+        claims.put(name, claim);
+        waits.after(hosts.at(kernel).openSession(name.holder, name.name, claim)).sessionNoted();
+        return kernel;
+    }
+
+    void free(Name name, long claim) {
+        if (Objects.equals(claims.get(name), claim)) {
+            claims.remove(name);
+            kernels.remove(name);
+        }
+    }
+}
