@@ -37,21 +37,47 @@ One run of each on three real nodes, on 32 cores with a load average of 70 to 10
 
 | Option | Verdict |
 |---|---|
-| Judge it as the program's is judged | Every library has caches and lazy fields. |
+| **Judge it as the program's is judged, and list the caches of common libraries** | Chosen in the end. It was first rejected, because every large library has caches and lazy fields. |
 | A loader for each vat | Each vat would load and compile Jackson again. Not built. |
-| Drop the loaders after each turn that fails | Built, and taken out. It passes `LibrariesTest.aFailedTurn*`, but a refused call that uses Jackson took 171 and 229 ms in place of 0.3 and 1.2 (medians of 31, two runs, at a load average of 100 on 32 cores). So any caller could stall a kernel. A turn that succeeds still leaves state for other vats, and loses it at a failover. |
+| Drop the loaders after each turn that fails | Built, and taken out. It undoes a failed turn, but a refused call that uses Jackson took 171 and 229 ms in place of 0.3 and 1.2 (medians of 31, two runs, at a load average of 100 on 32 cores). So any caller could stall a kernel. A turn that succeeds still leaves state for other vats, and loses it at a failover. |
 | Undo a library's writes | Most are inside the JDK's collections, which are not rewritten. Not built. |
-| **Call it a cache, and drop it when it may be damaged** | Chosen. An abort can strike half way through an update or an initializer, so one that has a library on its stack replaces both loaders. |
+| Call it a cache, and drop it when it may be damaged | Chosen at first, and still done for the caches that are listed or vouched for. By itself it let a failed turn's writes reach other vats. An abort can strike half way through an update or an initializer, so one that has a library on its stack replaces both loaders. |
 
 No cheaper rule is right. A memoized serializer and a memoized list of payment ids are the same writes to the same JDK classes, so whatever is done to one is done to the other. A turn is
 independent of unsaved state only if it never sees what another wrote there, and then every turn pays those 200 ms to fill the caches again. Refusing a turn that writes refuses Jackson's first call.
 Saving the writes would mean saving classes, method handles and lambdas, which no other node could read.
 
-That trusts a program's author not to keep real state in a static library object, and no check can tell state from a cache. Two catch the usual mistakes. One calls
-`clear()`, `invalidateAll()` and `reset()` on each such object, and refuses the program if any works: a static Guava `Cache` of payment ids forgets them at a failover.
-The other follows each read of the field through its method, and refuses a call such as `set` or `increment` whose result is not an object that is used.
-Refusing each method that writes a field would also have refused lazy fields, such as an `ImmutableMap`'s `entrySet`. A turn's scope now refuses all use after it ends, so a table or
-a reference that is left in a cache gives another vat nothing. State that is hidden behind another object or method, or set through a library's static method, still gets through.
+So the default is now to refuse. The check runs at `deploy` and `upgrade` only, since it initializes every class that can be reached. A program that is already deployed goes on, and `node --check` lists it.
+Two cheaper checks run whenever a jar is loaded. One calls `clear()`, `invalidateAll()` and `reset()` on each library object in a static field, and refuses the program if any works.
+The other refuses a call on it such as `set` or `increment`, unless the result is an object that is used.
+
+### How the lists were made
+
+The check was run over every class of each library, with nothing listed. What it found was then judged by the fields' names and types, with each library's public static methods whose names begin with `set`, `register`, `override` and the like.
+These verdicts are model-labelled, and the libraries' sources were not read. Times are of one run, four at once on four cores, in a new JVM.
+
+| Library | Classes | Findings | Seconds | What a turn could change |
+|---|---|---|---|---|
+| Guava 33.8 | 1,974 | 224 | 17 | |
+| Gson 2.13 | 203 | 7 | 3 | |
+| Jackson 2.22, with its time and JDK 8 modules | 1,194 | 250, half of them its own calls of setters | 22 | A mapper's setters, `overrideDefault*`, `StdDateFormat.instance` |
+| Jackson 3.3 | 1,218 | 142 | 20 | The last two |
+| Joda-Money 2.0 | 28 | 4 | 2 | `registerCurrency`, `registerCountry` |
+| Kotlin 2.3 | 977 | 34 | 8 | |
+| Commons Lang 3.20 | 421 | 79 | 7 | `setDefaultStyle`, `CharSet.COMMON`. `CalendarUtils.INSTANCE` keeps the time of its first use. |
+| Commons Math 3.6 | 1,301 | 69 | 14 | The genetic algorithm's generator, `BigReal`'s setters |
+| Commons Codec, Collections, CSV, IO, Text and Validator | About 1,460 | About 130 | 2 to 8 each | `Soundex.setMaxLength`, `updateTLDOverride`, `setValidator` |
+
+The rest were lookup tables, lazy hash codes, buffers and caches. A list of some 800 fields would be out of date with each library's next release, so `ReviewedLibraries` lists packages and their setters instead.
+A later release that adds a setter is not noticed. Listed libraries' classes are not initialized by the check, so they cost it nothing.
+
+iban4j is not listed: it is proved constant, once the check knows that `Arrays.asList` is a view. Code that only static initializers call may fill a table.
+A first version took a field for changed when a subclass had a constant of the same name.
+
+### Kotlin
+
+Its compiler reads the table of a `when` with `swap`, reads a companion's field through an accessor, and reads a map through its library's static functions. The check of static fields took all three for leaks.
+Following calls into the library was rejected, since `getValue` calls an interface there. Its functions that only read are listed, as the JDK's are.
 
 ## Conversions
 

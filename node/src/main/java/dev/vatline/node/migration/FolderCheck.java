@@ -16,15 +16,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Looks for {@link Obstacle}s in a data folder before this release changes it, while the release that wrote it can still open it. */
 public final class FolderCheck {
     private final Storage storage;
+    private final Consumer<StoredGroup> furtherCheck;
     private final Set<String> obstacles = new LinkedHashSet<>();
     private final List<String> notes = new ArrayList<>();
     private int oldReplicas;
 
-    private FolderCheck(Storage storage, Charter founding) {
+    private FolderCheck(Storage storage, Charter founding, Consumer<StoredGroup> furtherCheck) {
+        this.furtherCheck = furtherCheck;
         this.storage = storage;
         byte[] saved = storage.load(Charter.FILE);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
@@ -40,10 +43,22 @@ public final class FolderCheck {
      * @throws CannotMigrateException if a node must not start on it
      */
     public static List<String> require(Path folder, Charter founding) {
+        return require(folder, founding, _ -> {});
+    }
+
+    /** As {@link #require}, but it also takes the time to try the programs that an earlier release deployed. */
+    public static List<String> requireWithPrograms(Path folder, Charter founding) {
+        ProgramsCheck programs = new ProgramsCheck();
+        List<String> notes = new ArrayList<>(require(folder, founding, programs::check));
+        notes.addAll(programs.notes());
+        return notes;
+    }
+
+    private static List<String> require(Path folder, Charter founding, Consumer<StoredGroup> furtherCheck) {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
-        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding).verdict(folder))
+        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding, furtherCheck).verdict(folder))
                 .orElse(List.of("A node is running on " + folder + ", so its data was not checked."));
     }
 
@@ -60,8 +75,9 @@ public final class FolderCheck {
             if (replica.isInOldFormat()) {
                 oldReplicas++;
                 try (OfflineRows rows = replica.rows()) {
-                    obstacles.addAll(
-                            GroupMigrator.obstaclesIn(new StoredGroup(group, rows, charter, Settings.DEFAULT)));
+                    StoredGroup stored = new StoredGroup(group, rows, charter, Settings.DEFAULT);
+                    obstacles.addAll(GroupMigrator.obstaclesIn(stored));
+                    furtherCheck.accept(stored);
                 }
             }
         } catch (DamageException | UncheckedIOException | MalformedException e) {

@@ -90,8 +90,9 @@ record Registry(
     /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if it runs that jar. */
     Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent, DeployOptions options) {
         String digest = Jar.digest(jar);
+        Vouches vouches = new Vouches(options.vouched());
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
-            var _ = cache.get(digest, () -> jar).requireRunnable();
+            var _ = cache.get(digest, () -> jar).requireDeployable(jar, vouches);
             return Optional.of(past.schemaOf(digest, jar));
         }
         Registration before = settled(name);
@@ -105,8 +106,8 @@ record Registry(
             throw new Refusals.UpgradeRefused("the earlier versions of " + name + " have not been read, so repeat it");
         }
         Collection<ObjectType> types =
-                cache.get(digest, () -> jar).requireRunnable().durableTypes();
-        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), new Vouches(options.vouched()));
+                cache.get(digest, () -> jar).requireDeployable(jar, vouches).durableTypes();
+        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
         List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         if (problems.isEmpty() && before.current() < before.digests().size()) {
             problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));

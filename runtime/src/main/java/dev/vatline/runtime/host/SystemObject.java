@@ -754,6 +754,8 @@ public final class SystemObject extends Reception {
 
     /** Saves a step that runs once a jar can be checked. */
     private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
+        requireHost();
+        kernelPrograms.cache().checkAhead(jar);
         return loading().whenLoaded(program, List.of(jar), past().complete(program), step);
     }
 

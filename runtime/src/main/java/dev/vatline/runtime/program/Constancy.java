@@ -5,6 +5,7 @@ import dev.vatline.values.RoundTrip;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.security.Key;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -63,14 +64,30 @@ final class Constancy {
 
     private final ProgramLoader loader;
     private final Origins origins;
-    private final Consumer<Object> ownObjects;
+    private final boolean judgesLibraries;
+    private final Consumer<Object> objects;
     private final IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
+    private boolean hasMetMapper;
 
-    /** @param ownObjects is given each object of the program's own classes that is met, to judge */
-    Constancy(ProgramLoader loader, Origins origins, Consumer<Object> ownObjects) {
+    /** @param objects is given each object that is met and must be judged by its fields */
+    Constancy(ProgramLoader loader, Origins origins, boolean judgesLibraries, Consumer<Object> objects) {
+        this.judgesLibraries = judgesLibraries;
         this.loader = loader;
         this.origins = origins;
-        this.ownObjects = ownObjects;
+        this.objects = objects;
+    }
+
+    /** Whether it is a library's class whose fields must be looked at. */
+    boolean isJudged(Class<?> type) {
+        return judgesLibraries && loader.isOfLibrary(type) && !ReviewedLibraries.isConstant(type);
+    }
+
+    boolean hasMetMapper() {
+        return hasMetMapper;
+    }
+
+    void forget() {
+        known.clear();
     }
 
     static String show(Object value) {
@@ -102,14 +119,12 @@ final class Constancy {
 
     private int measure(Object value, int nesting) throws Changeable {
         List<@Nullable Object> operands = origins.of(value);
+        hasMetMapper |= ReviewedLibraries.isMapper(value.getClass());
         if (!value.getClass().isArray() && loader.owns(value.getClass())) {
-            ownObjects.accept(value);
+            objects.accept(value);
             return 0;
         } else if (!value.getClass().isArray() && loader.isOfLibrary(value.getClass())) {
-            if (EMPTYING_METHODS.stream().anyMatch(method -> canCall(value, method))) {
-                throw new Changeable(value);
-            }
-            return 0;
+            return levelsOfLibraryObject(value, nesting);
         } else if (isOpen(value)) {
             return 1 + levelsOfContents(value, nesting);
         } else if (isFixed(value)) {
@@ -127,6 +142,35 @@ final class Constancy {
         known.put(value, 0);
         requireConstant(operands, nesting);
         return 0;
+    }
+
+    private int levelsOfLibraryObject(Object value, int nesting) throws Changeable {
+        Optional<String> view = ReviewedLibraries.viewOf(value.getClass());
+        if (isJudged(value.getClass()) && view.isEmpty()) {
+            objects.accept(value);
+            return 0;
+        }
+        // A container or a counter has a method that empties it. Trying that does no harm to what is then refused.
+        if (EMPTYING_METHODS.stream().anyMatch(method -> call(value, method).isPresent())) {
+            throw new Changeable(value);
+        }
+        if (judgesLibraries && view.isPresent()) {
+            return around(levelsOfContents(call(value, view.get()).orElseThrow(() -> new Changeable(value)), nesting));
+        } else if (judgesLibraries) {
+            ownObjectsInside(value).forEach(objects);
+        }
+        return 0;
+    }
+
+    private Set<Object> ownObjectsInside(Object value) throws Changeable {
+        Meter.current().start(TurnBudget.DEPLOYED);
+        try {
+            return SharedObjects.inside(value, loader);
+        } catch (Meter.TurnAborted _) {
+            throw new Changeable(show(value) + " that is too large to look through");
+        } finally {
+            Meter.current().end();
+        }
     }
 
     private int levelsOfContents(Object container, int nesting) throws Changeable {
@@ -166,22 +210,30 @@ final class Constancy {
         }
     }
 
-    /**
-     * A library's object cannot be judged by its fields, which hold caches. But a container or a counter has a method
-     * that empties it, and trying that does no harm to a program that is then refused.
-     */
-    private static boolean canCall(Object value, String method) {
+    /** Empty if there is no such method, or it throws. A library's collection is copied, since reading it needs a budget. */
+    private static Optional<Object> call(Object value, String name) {
         Meter.current().start(TurnBudget.DEPLOYED);
         try {
-            Method clear = value.getClass().getMethod(method);
-            clear.setAccessible(clear.getDeclaringClass().getClassLoader() != null);
-            clear.invoke(value);
-            return true;
-        } catch (ReflectiveOperationException _) {
-            return false;
+            Method method = value.getClass().getMethod(name);
+            method.setAccessible(method.getDeclaringClass().getClassLoader() != null);
+            return Optional.of(
+                    switch (method.invoke(value)) {
+                        case null -> List.of();
+                        case Map<?, ?> map -> copyOf(map.entrySet());
+                        case Collection<?> items -> copyOf(items);
+                        case Object other -> other;
+                    });
+        } catch (ReflectiveOperationException | Meter.TurnAborted _) {
+            return Optional.empty();
         } finally {
             Meter.current().end();
         }
+    }
+
+    private static List<?> copyOf(Collection<?> items) {
+        return items.stream()
+                .map(item -> item instanceof Map.Entry<?, ?> entry ? new SimpleImmutableEntry<>(entry) : item)
+                .toList();
     }
 
     private static boolean isOpen(Object value) {
@@ -204,6 +256,7 @@ final class Constancy {
             return Array.getLength(value) == 0;
         }
         return !loader.owns(type)
+                && !isJudged(type)
                 && (IMMUTABLE.contains(type.getName())
                         || value instanceof Enum
                         || value instanceof Key

@@ -8,6 +8,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.StringEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -21,11 +22,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a program out of a jar: its durable classes and conversions, the classes that they mention, its libraries and its
@@ -41,7 +46,8 @@ public final class Jar {
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<:(]+)[;<]");
 
     private static final Pattern LIBRARY = Pattern.compile("META-INF/lib/[^/]+\\.jar");
-    private static final String CONVERSIONS = "META-INF/services/" + Conversion.class.getName();
+    private static final String SERVICES = "META-INF/services/";
+    private static final String CONVERSIONS = SERVICES + Conversion.class.getName();
 
     /** Comes before a trusted jar wherever it is stored or sent. No jar can begin with it. */
     private static final byte[] TRUST_MARK = "trusted\n".getBytes(StandardCharsets.UTF_8);
@@ -118,28 +124,54 @@ public final class Jar {
 
     /** The program's classes, by their internal names. */
     NavigableMap<String, ClassModel> programClasses() {
-        NavigableMap<String, ClassModel> reached = new TreeMap<>();
         Deque<String> pending = new ArrayDeque<>();
         durableClasses().forEach(pending::add);
         if (pending.isEmpty()) {
             throw new ProgramRefused("the file is not a jar, or has no class that extends Durable");
         }
-        for (byte[] list : libraries.resources(CONVERSIONS)) {
-            new String(list, StandardCharsets.UTF_8)
-                    .lines()
-                    .forEach(line ->
-                            pending.add(line.replaceFirst("#.*", "").strip().replace('.', '/')));
-        }
+        libraries.resources(CONVERSIONS).forEach(list -> addProviders(list, pending));
+        return closure(pending, all::get, Jar::addMentioned);
+    }
+
+    /** Those, and the libraries' classes that they lead to, also by a name in a text or in a list of services. */
+    NavigableMap<String, ClassModel> reachableClasses(Predicate<String> isFollowed) {
+        NavigableMap<String, ClassModel> own = programClasses();
+        Deque<String> pending = new ArrayDeque<>(own.keySet());
+        libraries.resourcesUnder(SERVICES).forEach(list -> addProviders(list, pending));
+        return closure(
+                pending,
+                name -> own.containsKey(name) || !isFollowed.test(name) ? own.get(name) : libraries.model(name),
+                Jar::addMentionedOrNamed);
+    }
+
+    private static NavigableMap<String, ClassModel> closure(
+            Deque<String> pending,
+            Function<String, @Nullable ClassModel> models,
+            BiConsumer<PoolEntry, Deque<String>> addNext) {
+        NavigableMap<String, ClassModel> reached = new TreeMap<>();
         while (!pending.isEmpty()) {
             String name = pending.remove();
-            ClassModel model = all.get(name);
-            if (model != null && reached.put(name, model) == null) {
-                for (PoolEntry entry : model.constantPool()) {
-                    addMentioned(entry, pending);
-                }
+            ClassModel model = reached.containsKey(name) ? null : models.apply(name);
+            if (model != null) {
+                reached.put(name, model);
+                model.constantPool().forEach(entry -> addNext.accept(entry, pending));
             }
         }
         return reached;
+    }
+
+    private static void addProviders(byte[] list, Deque<String> pending) {
+        new String(list, StandardCharsets.UTF_8)
+                .lines()
+                .forEach(
+                        line -> pending.add(line.replaceFirst("#.*", "").strip().replace('.', '/')));
+    }
+
+    private static void addMentionedOrNamed(PoolEntry entry, Deque<String> pending) {
+        addMentioned(entry, pending);
+        if (entry instanceof StringEntry text) {
+            pending.add(text.stringValue().replace('.', '/'));
+        }
     }
 
     private static void addMentioned(PoolEntry entry, Deque<String> pending) {

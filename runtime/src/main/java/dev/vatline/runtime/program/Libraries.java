@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a program's jar has besides its own classes: the classes of the jars inside it, and everyone's resources. */
@@ -35,6 +36,12 @@ final class Libraries {
     ClassModel model(String internalName) {
         byte[] bytes = classes.get(internalName);
         return bytes == null ? null : ClassFile.of().parse(bytes);
+    }
+
+    Stream<byte[]> resourcesUnder(String folder) {
+        return resources.entrySet().stream()
+                .filter(each -> each.getKey().startsWith(folder))
+                .flatMap(each -> each.getValue().stream());
     }
 
     List<byte[]> resources(String path) {

@@ -32,6 +32,7 @@ public final class LoadedProgram extends MeteredCode {
     private long initializersBytes;
 
     private final boolean isTrusted;
+    private final boolean hasLibraries;
     private final ProgramLoader loader;
     private final List<String> classNames;
 
@@ -39,11 +40,13 @@ public final class LoadedProgram extends MeteredCode {
     private final List<String> objections;
 
     private volatile @Nullable ProgramCopies copies;
+    private volatile @Nullable LibraryState libraryState;
     private volatile boolean hasBrokenCallSite;
 
     private LoadedProgram(Jar jar) {
         super(jar.isTrusted() ? TurnBudget.DEPLOYED.blocking() : TurnBudget.DEPLOYED);
         isTrusted = jar.isTrusted();
+        hasLibraries = !jar.libraries().isEmpty();
         Map<String, ClassModel> models = jar.programClasses();
         SourceLines places = new SourceLines(models);
         Rewriter rewriter = new Rewriter(models, jar.libraries(), isTrusted);
@@ -65,7 +68,7 @@ public final class LoadedProgram extends MeteredCode {
         objections = new Statics(loader, places, origins).problems(classes);
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
-        copies = jar.libraries().isEmpty() ? null : new ProgramCopies(this);
+        copies = hasLibraries ? new ProgramCopies(this) : null;
     }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
@@ -76,6 +79,25 @@ public final class LoadedProgram extends MeteredCode {
     /** Throws {@link ProgramRefused} if its static fields can change. */
     public LoadedProgram requireRunnable() {
         ProgramRefused.throwIfAny(objections);
+        return this;
+    }
+
+    /**
+     * Throws {@link ProgramRefused} if it must not become a program's new version. Libraries are judged only here, since
+     * that initializes every class that it can reach.
+     *
+     * @param jar the one that it was loaded from
+     */
+    public LoadedProgram requireDeployable(byte[] jar, Vouches vouches) {
+        ProgramRefused.throwIfAny(objections);
+        if (hasLibraries && !isTrusted) {
+            LibraryState state = libraryState;
+            if (state == null) {
+                state = refusingBadClasses(() -> new LibraryState(new Jar(jar), loader.afresh()));
+                libraryState = state;
+            }
+            ProgramRefused.throwIfAny(state.problems(vouches));
+        }
         return this;
     }
 
@@ -98,8 +120,12 @@ public final class LoadedProgram extends MeteredCode {
     }
 
     private static LoadedProgram loadOnce(byte[] jar) {
+        return refusingBadClasses(() -> new LoadedProgram(new Jar(jar)));
+    }
+
+    private static <T> T refusingBadClasses(Supplier<T> loading) {
         try {
-            return outsideTurn(() -> new LoadedProgram(new Jar(jar)));
+            return outsideTurn(loading);
         } catch (IllegalArgumentException
                 | IndexOutOfBoundsException
                 | InaccessibleObjectException

@@ -32,15 +32,31 @@ public final class ProgramCache {
 
     /** Starts on what {@link #get} would do, which takes about a millisecond a class. It reads the jar on this thread. */
     public void loadAhead(String digest, Supplier<byte[]> source) {
-        if (find(digest) != null || isLoading(digest)) {
-            return;
+        if (find(digest) == null && !isLoading(digest)) {
+            byte[] jar = source.get();
+            workAhead(digest, () -> get(digest, () -> jar));
         }
-        byte[] jar = source.get();
+    }
+
+    /** The same for a jar that is offered as a new version, whose libraries must be judged too. */
+    public void checkAhead(byte[] jar) {
+        String digest = Jar.digest(jar);
+        workAhead(digest, () -> {
+            LoadedProgram program = get(digest, () -> jar);
+            try {
+                var _ = program.requireDeployable(jar, Vouches.NONE);
+            } catch (ProgramRefused _) {
+                // It remembers what it found, for the turn that knows what the deployer vouches for.
+            }
+        });
+    }
+
+    private void workAhead(String digest, Runnable work) {
         if (loading.add(digest)) {
             loader.execute(() -> {
                 try {
                     refused.remove(digest);
-                    get(digest, () -> jar);
+                    work.run();
                 } catch (ProgramRefused refusal) {
                     refused.put(digest, refusal);
                 } catch (RuntimeException | OutOfMemoryError | StackOverflowError _) {

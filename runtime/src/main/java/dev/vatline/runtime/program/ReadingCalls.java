@@ -11,8 +11,9 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
-/** For {@link SharedValueFlow}: the JDK's methods that only read an array or a collection, and the marks of their results. */
+/** For {@link SharedValueFlow}: the JDK's and Kotlin's methods that only read an array or a collection, and the marks of their results. */
 final class ReadingCalls {
     /** These tell of the container or its keys, which are always constants. */
     private static final Set<String> QUERIES = AllowList.words("", """
@@ -40,7 +41,22 @@ final class ReadingCalls {
             join max min of putAll removeAll retainAll stream toString valueOf
             """);
 
+    /** These return their argument, or a view of it. */
+    private static final Set<String> ALIASES = AllowList.words("java/util/", "Arrays.asList Objects.requireNonNull");
+
     private static final Set<String> PRINTERS = AllowList.words("java/lang/", "String.valueOf StringBuilder.append");
+
+    private static final Pattern KOTLIN_FUNCTIONS =
+            Pattern.compile("kotlin/collections/(Arrays|Collections|Maps|Sets)Kt");
+
+    /** Those of them that hand over the elements of their arguments, and neither keep nor change one. */
+    private static final Set<String> KOTLIN_SHOWS = AllowList.words("", """
+            collectionSizeOrDefault contains distinct drop dropLast elementAt filterNotNull first firstOrNull getIndices
+            getLastIndex getOrNull getValue indexOf intersect joinToString joinToString$default last lastIndexOf lastOrNull
+            maxOrNull maxOrThrow minOrNull minOrThrow minus plus reversed single singleOrNull sorted sortedDescending
+            sortedWith subtract sum sumOfDouble sumOfInt sumOfLong take takeLast toList toMap toMutableList toMutableMap
+            toMutableSet toSet toSortedMap toSortedSet union zip
+            """);
 
     private ReadingCalls() {}
 
@@ -48,9 +64,12 @@ final class ReadingCalls {
     static int resultOf(InvokeInstruction call, List<Integer> marks) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (!owner.startsWith("java/") && !owner.startsWith("[")) {
+        boolean isOfKotlin = KOTLIN_FUNCTIONS.matcher(owner).matches() && KOTLIN_SHOWS.contains(name);
+        if (owner.equals("kotlin/jvm/internal/Intrinsics")) {
+            return 0;
+        } else if (!owner.startsWith("java/") && !owner.startsWith("[") && !isOfKotlin) {
             return RISK;
-        } else if (owner.equals("java/util/Objects") && name.equals("requireNonNull")) {
+        } else if (ALIASES.contains(owner + "." + name)) {
             return marks.getFirst();
         } else if (PRINTERS.contains(owner + "." + name)) {
             return 0;
@@ -63,7 +82,7 @@ final class ReadingCalls {
                     ? slot == 0
                     : !parameter.equals(CD_Object)
                             && !(slot == 0 && name.equals("addAll"))
-                            && (SHOWS_ARGUMENT.contains(name) || name.startsWith("unmodifiable"));
+                            && (isOfKotlin || SHOWS_ARGUMENT.contains(name) || name.startsWith("unmodifiable"));
             if (marks.get(slot) > (isShown ? 1 : 0)) {
                 return RISK;
             }

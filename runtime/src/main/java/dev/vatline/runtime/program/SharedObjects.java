@@ -26,13 +26,24 @@ final class SharedObjects {
     static Set<Object> of(Collection<Class<?>> classes, ProgramLoader loader) {
         SharedObjects search = new SharedObjects(loader);
         classes.forEach(type -> search.addFields(type, null));
+        return search.findOwn();
+    }
+
+    /** The same for one object of a library, such as a mapper that was given the program's serializers. */
+    static Set<Object> inside(Object value, ProgramLoader loader) {
+        SharedObjects search = new SharedObjects(loader);
+        search.add(value);
+        return search.findOwn();
+    }
+
+    private Set<Object> findOwn() {
         Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
-        while (!search.waiting.isEmpty()) {
-            Object value = search.waiting.remove();
+        while (!waiting.isEmpty()) {
+            Object value = waiting.remove();
             if (loader.owns(value.getClass())) {
                 own.add(value);
             }
-            search.addParts(value);
+            addParts(value);
         }
         return own;
     }

@@ -44,7 +44,7 @@ final class SharedValueFlow {
 
     /** The names of the methods that change a library's object, as a rule. */
     private static final Pattern CHANGING = Pattern.compile(
-            "(accept|acquire|add|append|compareAndSet|configure|decrement|disable|enable|getAnd|increment|offer|put"
+            "(?!appendTo)(accept|acquire|add|append|compareAndSet|configure|decrement|disable|enable|getAnd|increment|offer|put"
                     + "|register|remove|set|subtract|tryAcquire|update)([A-Z].*)?");
 
     private final List<CodeElement> code;
@@ -98,6 +98,11 @@ final class SharedValueFlow {
         stack.addAll(state.stack);
         List<Integer> taken = stack.subList(stack.size() - effect.taken(), stack.size());
         Map<Integer, Integer> locals = new HashMap<>(state.locals);
+        if (instruction.opcode() == Opcode.SWAP) {
+            Collections.reverse(taken);
+            reach(state.index + 1, stack, locals);
+            return true;
+        }
         int result = resultOf(instruction, taken, locals);
         if (isOfLibrary && instruction instanceof InvokeInstruction call) {
             result = isChange(call, taken, state.index) ? RISK : 0;

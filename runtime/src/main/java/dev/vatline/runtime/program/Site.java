@@ -5,6 +5,11 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +32,20 @@ record Site(ClassModel type, MethodModel method, List<CodeElement> code, int ind
 
     CodeElement element() {
         return code.get(index);
+    }
+
+    /** The fields and methods that this uses, or makes a lambda of. */
+    Stream<MemberRefEntry> members() {
+        return switch (element()) {
+            case InvokeInstruction call -> Stream.of(call.method());
+            case FieldInstruction access -> Stream.of(access.field());
+            case InvokeDynamicInstruction lambda ->
+                lambda.invokedynamic().bootstrap().arguments().stream()
+                        .flatMap(each -> each instanceof MethodHandleEntry handle
+                                ? Stream.of(handle.reference())
+                                : Stream.empty());
+            default -> Stream.empty();
+        };
     }
 
     Site at(int other) {

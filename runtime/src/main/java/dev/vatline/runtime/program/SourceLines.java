@@ -6,6 +6,8 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +51,33 @@ final class SourceLines {
 
     Stream<Site> sites() {
         return classes.values().stream().flatMap(SourceLines::sitesOf);
+    }
+
+    boolean has(String name) {
+        return classes.containsKey(name);
+    }
+
+    boolean descendsFrom(String name, String ancestor) {
+        return lineage(name).anyMatch(type -> type.thisClass().name().equalsString(ancestor));
+    }
+
+    /** Where a field's value is loaded. A compiler's accessor only returns it, so its calls stand in for that. */
+    Stream<Site> loads(String owner, String field) {
+        return accesses(owner, field).stream()
+                .filter(site -> !isWrite(site))
+                .flatMap(site -> isAccessor(site) ? sites().filter(other -> calls(other, site)) : Stream.of(site));
+    }
+
+    private static boolean isAccessor(Site site) {
+        return site.method().flags().has(AccessFlag.SYNTHETIC)
+                && site.method().methodName().stringValue().startsWith("access$")
+                && site.code().get(site.index() + 1) instanceof ReturnInstruction;
+    }
+
+    private static boolean calls(Site site, Site inside) {
+        return site.element() instanceof InvokeInstruction call
+                && call.owner().equals(inside.type().thisClass())
+                && call.name().equals(inside.method().methodName());
     }
 
     List<Site> accesses(String owner, String field) {

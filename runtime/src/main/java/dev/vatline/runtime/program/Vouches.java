@@ -16,7 +16,9 @@ public record Vouches(List<String> words) {
         /** Each parameter of a method means what the one in its place did. */
         PARAMETERS,
         /** A class's existing objects do not need what its constructor newly starts. */
-        CONSTRUCTOR;
+        CONSTRUCTOR,
+        /** No answer depends on what a static field holds, or on what a library's method sets. */
+        CACHE;
 
         /** The option that says it. */
         String option(String subject) {
@@ -27,6 +29,11 @@ public record Vouches(List<String> words) {
         private String word(String subject) {
             return name().toLowerCase(Locale.ROOT) + ":" + subject.replace('$', '.');
         }
+    }
+
+    /** As {@link #has}, but a word can also name the subject's class or package. */
+    boolean covers(Claim claim, String subject) {
+        return words.stream().anyMatch(word -> (claim.word(subject) + ".").startsWith(word + "."));
     }
 
     boolean has(Claim claim, String subject) {

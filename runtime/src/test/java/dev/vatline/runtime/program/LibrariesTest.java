@@ -1,6 +1,11 @@
 package dev.vatline.runtime.program;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.vatline.runtime.program.LibraryJars.GUAVA;
+import static dev.vatline.runtime.program.LibraryJars.JACKSON_2;
+import static dev.vatline.runtime.program.LibraryJars.JACKSON_3;
+import static dev.vatline.runtime.program.LibraryJars.LANG;
+import static dev.vatline.runtime.program.LibraryJars.MONEY;
+import static dev.vatline.runtime.program.LibraryJars.jar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,23 +13,16 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
-import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
-import dev.vatline.runtime.vat.TurnRunner;
-import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -32,25 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.MarkerFactory;
 
 /** Real libraries, in deployed programs. Each sample's body is on line 4 of its source. */
 @Isolated
 class LibrariesTest {
-    private static final List<Class<?>> GUAVA = List.of(
-            com.google.common.base.Joiner.class,
-            com.google.common.util.concurrent.internal.InternalFutureFailureAccess.class);
-    private static final List<Class<?>> LANG = List.of(org.apache.commons.lang3.StringUtils.class);
-    private static final List<Class<?>> MONEY = List.of(org.joda.money.Money.class, org.iban4j.Iban.class);
-    private static final List<Class<?>> JACKSON_2 = List.of(
-            com.fasterxml.jackson.databind.ObjectMapper.class,
-            com.fasterxml.jackson.core.JsonParser.class,
-            com.fasterxml.jackson.annotation.JsonProperty.class);
-    private static final List<Class<?>> JACKSON_3 = List.of(
-            tools.jackson.databind.ObjectMapper.class,
-            tools.jackson.core.JsonParser.class,
-            com.fasterxml.jackson.annotation.JsonProperty.class);
 
     private static final String CACHE =
             "static final Supplier<List<Object>> SEEN = com.google.common.base.Suppliers.memoize(ArrayList::new);";
@@ -262,12 +246,11 @@ class LibrariesTest {
 
     @Test
     void aLibrarysConstantCanBeAddedToAndALocalObjectChanged() {
-        assertThat(
-                        run(
-                                LANG,
-                                "org.apache.commons.lang3.math.* org.apache.commons.lang3.mutable.*",
-                                "MutableInt mine = new MutableInt(); mine.add(ONE); result = HALF.add(HALF) + \" \" + mine;",
-                                "static final Fraction HALF = Fraction.ONE_HALF; static final MutableInt ONE = new MutableInt(1);"))
+        assertThat(run(
+                        LANG,
+                        "org.apache.commons.lang3.math.* org.apache.commons.lang3.mutable.*",
+                        "MutableInt mine = new MutableInt(); mine.add(ONE); result = HALF.add(HALF) + \" \" + mine;",
+                        "static final Fraction HALF = Fraction.ONE_HALF; static final Fraction ONE = Fraction.ONE;"))
                 .isEqualTo("1/1 1");
     }
 
@@ -296,30 +279,16 @@ class LibrariesTest {
     @Test
     void programsAndThreadsShareNoClassesOfALibrary() throws Exception {
         LoadedProgram jar = load(GUAVA, "", "result = SEEN.get().size(); SEEN.get().add(1);", CACHE);
-        Bench bench = bench(jar, "app");
+        Bench bench = LibraryJars.bench(jar, "app");
         long app = bench.create("app.App");
         bench.ask(app, "run");
         assertThat(bench.ask(app, "run")).isEqualTo(1L);
 
-        Bench rival = bench(jar, "rival");
+        Bench rival = LibraryJars.bench(jar, "rival");
         assertThat(rival.ask(rival.create("app.App"), "run")).isEqualTo(0L);
         FutureTask<Object> elsewhere = new FutureTask<>(() -> bench.ask(app, "run"));
         Thread.ofPlatform().start(elsewhere);
         assertThat(elsewhere.get()).isEqualTo(0L);
-    }
-
-    @Test
-    @ExpectedToFail("a library's static state is shared by a program's vats on one thread, and is not undone")
-    void aFailedTurnLeavesNothingInALibrary() {
-        Bench bench = bench(
-                GUAVA,
-                "",
-                "result = SEEN.get().size(); SEEN.get().add(1); if (result.equals(0)) throw new Refusal(\"no\");",
-                CACHE);
-        long app = bench.create("app.App");
-        for (int turn = 0; turn < 2; turn++) {
-            assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("no");
-        }
     }
 
     /** This JVM has 256 MiB, and exits if it runs out. */
@@ -340,7 +309,7 @@ class LibrariesTest {
                 "com.fasterxml.jackson.databind.*",
                 "result = JSON.readValue(\"1e999999\", BigDecimal.class);",
                 "static final ObjectMapper JSON = new ObjectMapper();");
-        Bench bench = bench(jar, "app");
+        Bench bench = LibraryJars.bench(jar, "app");
         long app = bench.create("app.App");
         var replaced = new WeakReference<>(jar.codeOf("app").durableClass("app.App"));
         assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("TurnAborted");
@@ -374,7 +343,7 @@ class LibrariesTest {
         assertThat(MarkerFactory.getIMarkerFactory().exists("order 7")).isFalse();
     }
 
-    /** A memoizing supplier stands for a cache inside a library, which no check can see. */
+    /** A memoizing supplier stands for a cache inside a library, which its deployer has vouched for. */
     @Test
     void cachesAreDroppedWhenATurnIsAbortedInALibraryAndAKeptTableIsUseless() {
         Bench bench = bench(GUAVA, "com.google.common.cache.*", """
@@ -487,46 +456,12 @@ class LibrariesTest {
     }
 
     private static Bench bench(List<Class<?>> libraries, String imports, String body, String members) {
-        return bench(load(libraries, imports, body, members), "app");
-    }
-
-    private static Bench bench(LoadedProgram jar, String program) {
-        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), jar.codeOf(program))
-                .run(scope -> new HostDirectory(scope, 0, program)));
+        return LibraryJars.bench(load(libraries, imports, body, members), "app");
     }
 
     private static LoadedProgram load(List<Class<?>> libraries, String imports, String body, String members) {
-        return LoadedProgram.load(jar(libraries, imports, body, members));
-    }
-
-    private static byte[] jar(List<Class<?>> libraries, String imports, String body, String members) {
-        Map<String, byte[]> files = new TreeMap<>(Jars.classes("""
-                %s interface Job extends Remote { Promise<Object> run() throws Exception; %s }
-                class App extends Durable<Void> implements Job { int count;
-                  public Promise<Object> run() throws Exception { count++; Object result = null;
-                    %s
-                    return Promise.of(result); }
-                  %s
-                }
-                """.formatted(
-                        imports.replaceAll("\\S+", "import $0;"),
-                        members.contains("other()") ? "Promise<String> other();" : "",
-                        body,
-                        members)));
-        if (members.contains("Conversion")) {
-            files.put(
-                    "META-INF/services/dev.vatline.api.Conversion",
-                    "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
-        }
-        libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
-        return Jars.zip(files);
-    }
-
-    private static byte[] jarOf(Class<?> type) {
-        try (var in = type.getProtectionDomain().getCodeSource().getLocation().openStream()) {
-            return in.readAllBytes();
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        byte[] jar = jar(libraries, imports, body, members);
+        return LoadedProgram.load(jar)
+                .requireDeployable(jar, new Vouches(List.of("cache:app.App.SEEN", "cache:app.App.CACHE")));
     }
 }
