@@ -81,6 +81,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A move or an upgrade parked the first release's reordered `EnumSet`](bug-move-parks-a-first-release-set.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
+- [A move's frames met the copy that their target was dropping](bug-frames-met-a-half-dropped-copy.md)
 - [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
 - [A narrower token gets its holder's earlier references by repeating a key](bug-narrower-token-repeats-a-key.md)
 - [A neighbour kept the effects of a batch that an abandoned kernel had taken back](bug-taken-back-batch-of-an-abandoned-kernel.md)

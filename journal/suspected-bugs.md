@@ -2,12 +2,6 @@
 
 Each was found by reading, or seen once and not explained. None has a test. Those that have one are the README's [known issues](../README.md#known-issues).
 
-## Could give a wrong answer
-
-| Where | What |
-|---|---|
-| Moves | A move's frames may still be leaving the target's gate when their source is abandoned, and meet a half-dropped copy. |
-
 ## Security
 
 | Where | What |

@@ -1,5 +1,11 @@
 package dev.vatline.kernel;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import dev.vatline.kernel.rig.Machine;
+import dev.vatline.kernel.rig.Network;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.rig.Caller;
@@ -13,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Bob leaves kernel 1 while something is held up. Random runs do not meet these. */
 class UnsettledMovesTest {
     private static final long HELD_MILLIS = 10_000;
+    private static final int CALLS = 100;
 
     private final Script script = new Script();
     private final Caller client = script.client;
@@ -77,6 +84,43 @@ class UnsettledMovesTest {
         assertThat(script.kernel(0).census().anomalies())
                 .as("frames that found no place")
                 .isZero();
+    }
+
+    /**
+     * One packet of the handover is late, so the rest is parked at the target's gate. The source is abandoned just as that
+     * begins to pass, a frame in each batch.
+     */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void whatIsLeavingTheGateWhenItsSourceIsAbandonedArrivesBeforeTheCopyIsJudged(boolean isCutLost, boolean crashes) {
+        script.on("park", Play::parks);
+        client.tell(bob, "park");
+        IntStream.range(0, CALLS).forEach(_ -> client.tell(bob, "later " + "x".repeat(2_000)));
+        script.settle();
+        Machine target = script.rig.machines.get(2);
+        script.move(bob, 1, 2);
+        script.rig.clock.runUntil("Bob had left", () -> script.kernel(1).census().vats() == 0);
+        List<byte[]> packets = script.rig.network.capture(1, 2);
+        script.rig.clock.runFor(Network.DELAY_MILLIS);
+        assertThat(packets).hasSizeGreaterThan(2);
+
+        target.crawl();
+        target.use(kernel -> {
+            packets.subList(1, packets.size() - (isCutLost ? 1 : 0)).forEach(packet -> kernel.receive(1, packet));
+            kernel.receive(1, packets.getFirst());
+            assertThat(kernel.census().vats()).as("Bob has not arrived").isOne();
+            kernel.abandon(1, false);
+        });
+        script.rig.clock.runFor(5);
+        if (crashes) {
+            target.crash(10);
+        }
+        script.rig.clock.runFor(HELD_MILLIS);
+
+        Census census = target.kernel().census();
+        assertThat(census.vats()).as("Cy, and Bob if all of him came").isEqualTo(isCutLost ? 1 : 2);
+        assertThat(census.parkedTurns()).isEqualTo(isCutLost ? 0 : 1);
+        assertThat(census.heldFrames()).isEqualTo(isCutLost ? 0 : CALLS + 1);
     }
 
     /** Kernel 2 is alive, and kernel 0 has yet to hear that it has been given up. */

@@ -141,7 +141,9 @@ public final class Arriving {
             return;
         }
         if (move.phase == Phase.RECEIVING) {
-            if (!rows.walk(move.vat, VatRows.WAITING, move.walk, rows.pageBytes, key -> dropWaiting(move.vat, key))) {
+            // What is still leaving the gate adds to the copy, and may complete it. Any later frame is stranded.
+            if (protocol.links.isReleasingAfter(move.source)
+                    || !rows.walk(move.vat, VatRows.WAITING, move.walk, rows.pageBytes, key -> dropWaiting(move.vat, key))) {
                 return;
             }
             move.phase = Phase.DISCARDING;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.stream;
 
+import java.util.stream.LongStream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -209,6 +210,11 @@ public final class Gate {
         return Math.min(parked.size(), releases * Grants.FRAMES_PER_RELEASE);
     }
 
+    /** Whether a parked frame waits only for its turn, since the one of {@code sender} that it follows has passed. */
+    boolean isReleasingAfter(int sender) {
+        return awaitedPositions(sender).anyMatch(this::hasPassed);
+    }
+
     long parkedFrames(int sender) {
         Arrivals link = arrivals.peek(sender, 0);
         return link == null ? 0 : link.parked;
@@ -232,12 +238,14 @@ public final class Gate {
     /** Strands the frames that wait for what an abandoned kernel never delivered, now and from now on. */
     void giveUpOn(int kernel) {
         abandonments.put(kernel, true);
-        Key from = new Key(Position.of(kernel, 0), 0);
-        for (Key key : obstacles.keys(from, new Key(Position.last(kernel), 0), Integer.MAX_VALUE)) {
-            if (key.minor() == FOR_POSITION && isLost(key.major())) {
-                schedule(Agenda.Kind.POSITION, key.major());
-            }
-        }
+        awaitedPositions(kernel).filter(this::isLost).forEach(position -> schedule(Agenda.Kind.POSITION, position));
+    }
+
+    private LongStream awaitedPositions(int sender) {
+        Key from = new Key(Position.of(sender, 0), 0);
+        return obstacles.keys(from, new Key(Position.last(sender), 0), Integer.MAX_VALUE).stream()
+                .filter(key -> key.minor() == FOR_POSITION)
+                .mapToLong(Key::major);
     }
 
     private boolean isLost(long position) {

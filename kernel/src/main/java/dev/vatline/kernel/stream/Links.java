@@ -199,6 +199,11 @@ public final class Links {
         return frames;
     }
 
+    /** Whether frames that follow those of {@code peer} are still leaving the gate. */
+    public boolean isReleasingAfter(int peer) {
+        return gate.isReleasingAfter(peer);
+    }
+
     /** Lets the frames that wait for an abandoned kernel's lost ones leave the gate, stranded. */
     public void giveUpOn(int peer) {
         if (abandonments.has(peer)) {

@@ -1,5 +1,9 @@
 package dev.vatline.kernel.rig;
 
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 
 /** Carries packets between kernels: in a fixed time, or as badly as the weather allows. */
@@ -9,6 +13,7 @@ public final class Network {
     private final Rig rig;
     private final long[][] delayMillis;
     private final long[][] clearAtMillis;
+    private final Map<List<Integer>, List<byte[]>> captured = new HashMap<>();
     private long packets;
     private long bytes;
 
@@ -36,6 +41,11 @@ public final class Network {
         clearAtMillis[from][to] = Math.max(clearAtMillis[from][to], rig.clock.steadyMillis() + millis);
     }
 
+    /** From now on, what one kernel sends to another goes only into the returned list. */
+    public List<byte[]> capture(int from, int to) {
+        return captured.computeIfAbsent(List.of(from, to), _ -> new ArrayList<>());
+    }
+
     long frozenMillis() {
         long lastMillis =
                 Arrays.stream(clearAtMillis).flatMapToLong(Arrays::stream).max().orElseThrow();
@@ -45,6 +55,10 @@ public final class Network {
     void send(int from, int to, byte[] packet) {
         packets++;
         bytes += packet.length;
+        if (captured.containsKey(List.of(from, to))) {
+            capture(from, to).add(packet);
+            return;
+        }
         if (rig.strikes(Weather.LOSS, 10)) {
             return;
         }
