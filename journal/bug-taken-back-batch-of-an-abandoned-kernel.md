@@ -20,7 +20,6 @@ A kernel that needs an abandoned one's batch asks the map for the testament befo
 
 **Cost.** Four small messages and a commit of the map for each change of a spread kernel's leader, and none on its path. A row among the keepers' for each such kernel. A kernel that has run on an abandoned one's last batches opens only once the map has answered.
 
-**Still open.** It still happens if the new leader reaches neither the neighbour nor any keeper that goes on to lead, from its election until two of its three replicas are lost for good. No fix can also let that leader serve: all that
-it does is then known only to its two replicas and their clients, so the survivors see exactly what they would if it had never been elected, and then they must keep the batch. `run_ahead = false` rules it out.
+**It was not enough.** It still happened if the new leader reached neither the neighbour nor a keeper. The leader now [waits for the map](running-ahead-and-the-map.md).
 
-**Tests.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` and `whatItHadKeptIsKeptThere`. `soItIsIfTheKernelWasCutOffFromTheMapToo` is expected to fail.
+**Tests.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` and `whatItHadKeptIsKeptThere`.

@@ -465,3 +465,13 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | `SpreadRetirementTest` | A lost region's kernels are retired before its nodes are drained. A kernel that is reopened stays in its new region | The stated behaviour |
 | `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `WrongFolderTest.soItDoesIfOnlyTwoOfItsReplicasMove` | Deleted | A kernel that is retired within its region moves no replica. The cases between regions remain |
 | `LibrariesTest.aFailedTurn*`, which was expected to fail | Its program is the first case of `LibraryStateTest`, and must be refused. The tests of caches vouch for theirs, and one static `MutableInt` became a `Fraction` | [The input is refused](libraries.md#static-state) |
+
+## When kernels that ran ahead began to wait for the map
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RunAheadTest.soItIsIfTheKernelWasCutOffFromTheMapToo` | It demanded that a cut-off kernel run a turn again and that the first run be undone, which [no rule can give](running-ahead-and-the-map.md). Its successor demands that the turn has exactly one run | The stated behaviour |
+| `RunAheadTest`, `SpreadRetirementTest`, `LongStormTest`, the saved clusters and the audit | They turn `run_ahead` on. One more row stays at rest, for the flag | As strict |
+| Random runs with `spread` | Half now run ahead, and all gathered ones | Both settings are covered |
+| The end of a random run that abandons | It [frees nothing first](abandoning.md#what-a-finished-command-may-leave) | Stricter |
+| `EvacuationTest` | It asserts which two kernels relay the call. The old setting did make both. A second, with an object that no move publishes, is added | Stricter |

@@ -70,8 +70,8 @@ In the simulator, twelve kernels each make 120 to 200 calls a second to the othe
 | A machine is destroyed: worst | 1,918 to 2,002 | **2,261 to 2,407** | 2,240 to 2,337 | 2,216 to **2,573** |
 | A region is destroyed: worst | 2,022 to 2,080 | 1,893 to 1,921 | 2,315 to 2,333 | 2,178 to 2,270 |
 
-So it is kept, and on by default. A hop within a region saves 80 ms, and a hop between regions loses about one, since it waits for the slowest of several followers. It costs a sixth more
-CPU, and a destroyed machine costs its neighbours one more election. `run_ahead = false` turns it off.
+So it is kept. It was on by default until it had to [wait for the map](running-ahead-and-the-map.md). A hop within a region saves 80 ms, and a hop between regions loses about one, since it waits for the slowest of several followers. It costs a sixth more
+CPU, and a destroyed machine costs its neighbours one more election.
 
 ### On 30 separate machines
 
@@ -83,7 +83,7 @@ These are single runs at 44927156, with two cores a machine and `--scale 1`. A t
 | `near` | 883, 1,015 on an earlier cluster | 167, **731** |
 | Packets and bytes a call | 5.7 and 2,640 | 8.2 and 5,540 |
 
-So with ten kernels in a region it costs `far` five times what it did with two, and `near`'s tail is that of the moments when it has stopped itself or waits for a slow follower. Those were not told apart. It stays on, because a hop
+So with ten kernels in a region it costs `far` five times what it did with two, and `near`'s tail is that of the moments when it has stopped itself or waits for a slow follower. Those were not told apart. It stayed on then, because a hop
 within a region saves about 70 ms and one between regions loses 6. A network whose hops nearly all cross regions should turn it off.
 
 `chaos` ran there for four minutes, with 124,294 calls, 241 moves and no violation. The worst chain over its floor was 1.9 s when a region was cut off, 2.6 s when one lost power and came back, 1.6 s when two were cut from each other,

@@ -1,6 +1,6 @@
 # Switches that are off by default
 
-A comment beside each says what it gains, why it is off and when to turn it on. Every setting that trades for speed or availability is on by default: `balance`, `second_copies` and `run_ahead`.
+A comment beside each says what it gains, why it is off and when to turn it on. Every setting that trades for speed or availability is on by default: `balance` and `second_copies`. The exception is [`run_ahead`](running-ahead-and-the-map.md).
 Flags that only confirm a command, make it a dry run, or choose its output or a benchmark's workload have their help text instead.
 
 Most of the others belong to a design decision, whose entry the comment names. These have none, and nothing was measured for them.

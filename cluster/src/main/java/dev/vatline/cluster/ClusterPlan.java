@@ -79,6 +79,12 @@ public final class ClusterPlan {
         return this;
     }
 
+    /** Has spread kernels run ahead. It replaces any other {@link #settings}. */
+    public ClusterPlan runningAhead(boolean isOn) {
+        require(spread || !isOn, "only kernels that are spread can run ahead");
+        return isOn ? settings("[tuning]\nrun_ahead = true\n") : this;
+    }
+
     public ClusterPlan kernelsPerNode(int count) {
         require(count >= 1 && count <= 64, "a node leads 1 to 64 kernels, not " + count);
         kernelsPerNode = count;

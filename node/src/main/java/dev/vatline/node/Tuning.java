@@ -14,7 +14,10 @@ import dev.vatline.node.peer.Crowding;
  * @param crowd when a node has its neighbours gather its packets. Only tests change it.
  * @param balances whether it reports its load, so that work can be moved off it
  * @param diverts whether it goes round a cut through a third region. Only tests change it.
- * @param runsAhead whether its kernels send to their neighbours before a commit that crosses regions
+ * @param runsAhead whether spread kernels send to their neighbours before a commit that crosses regions. That saves a round
+ *     trip between regions on each hop within one. It is off because a kernel whose leader fails together with the map must
+ *     then wait for the map, and because it slows hops between regions. Turn it on if most hops stay within a region. See
+ *     journal/running-ahead-and-the-map.md.
  */
 public record Tuning(
         Settings kernel,
@@ -48,7 +51,7 @@ public record Tuning(
                 Crowding.Threshold.DEFAULT,
                 true,
                 true,
-                true);
+                false);
     }
 
     public Tuning with(Crowding.Threshold threshold) {

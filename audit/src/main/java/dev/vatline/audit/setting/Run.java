@@ -83,6 +83,7 @@ final class Run {
                 check_in = "1s"
                 collect_cycles = "1s"
                 dead_after = "20s"
+                run_ahead = true
                 session_lifetime = "60s"
                 lasting_session_lifetime = "60s"
                 idempotency_lifetime = "%s"

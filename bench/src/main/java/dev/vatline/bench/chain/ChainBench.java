@@ -84,6 +84,7 @@ public final class ChainBench {
             Settings settings,
             int nodes,
             boolean isSpread,
+            boolean runsAhead,
             double lossPercent,
             List<String> javaOptions,
             Consumer<String> progress) {
@@ -94,6 +95,7 @@ public final class ChainBench {
         if (isSpread) {
             plan = plan.spread(true).replicas(3);
         }
+        plan = plan.runningAhead(runsAhead);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client =

@@ -30,6 +30,9 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
     private boolean spread;
 
+    @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
+    private boolean runAhead;
+
     @Option(
             names = "--load",
             paramLabel = "light|peak",
@@ -103,11 +106,11 @@ final class ChainCommand extends Benchmark {
             require(
                     !cluster.isRemote() && generators == 1 && generator == 0,
                     "to use a running cluster or several generators, name the run with --run");
-            return ChainBench.runLocally(settings, nodes, spread, lossPercent, javaOptions, this::tell);
+            return ChainBench.runLocally(settings, nodes, spread, runAhead, lossPercent, javaOptions, this::tell);
         }
         require(
-                !spread && lossPercent == 0 && javaOptions.isEmpty(),
-                "--spread, --loss and --node-option apply only to a cluster that the benchmark starts");
+                !spread && !runAhead && lossPercent == 0 && javaOptions.isEmpty(),
+                "--spread, --run-ahead, --loss and --node-option apply only to a cluster that the benchmark starts");
         return ChainBench.runOn(
                 cluster.clientOptions(), settings, new ChainBench.Share(run, generator, generators), this::tell);
     }

@@ -66,6 +66,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--spread", description = "Put each kernel's replicas in different regions.")
     private boolean spread;
 
+    @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
+    private boolean runAhead;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Write all that clients and objects did and saw.")
     private @Nullable Path historyFile;
 
@@ -81,9 +84,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean running = attach || cluster.isRemote();
-        if (running && (nodes != null || faults != null || spread || overlap != 1)) {
+        if (running && (nodes != null || faults != null || spread || runAhead || overlap != 1)) {
             throw new IllegalArgumentException(
-                    "--nodes, --faults, --overlap and --spread do not apply to a running cluster");
+                    "--nodes, --faults, --overlap, --spread and --run-ahead do not apply to a running cluster");
         }
         if (seconds < 1
                 || holdSeconds < 1
@@ -111,7 +114,7 @@ public final class ChaosCommand implements Callable<Integer> {
             ChaosReport report = running
                     ? chaos.onRunningCluster(cluster.clientOptions())
                     : chaos.onLocalCluster(
-                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread),
+                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread).runningAhead(runAhead),
                             kinds,
                             Duration.ofSeconds(holdSeconds),
                             overlap);

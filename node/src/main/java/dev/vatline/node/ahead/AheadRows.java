@@ -15,11 +15,16 @@ public final class AheadRows {
     /** The last space that has rows. */
     private static final byte SPACE = (byte) 0xFE;
 
-    /** (term): the last batch of that term that sent a packet early, and that has not been undone. */
+    /** (term): the last batch of that term that sent a packet early, and that has not been undone, or zero. */
     private static final byte LAST_EARLY = 0;
 
     /** (term, number): an {@link Undo}. Those that exist are of one term, and cover its last batches with no gap. */
     private static final byte UNDO = 1;
+
+    /** The last term whose {@link AheadFlag} is down. That of any later term with a {@link #LAST_EARLY} row is up. */
+    private static final byte LOWERED = 2;
+
+    private static final byte[] LOWERED_KEY = {SPACE, LOWERED};
 
     /** A batch that may yet die, what it needs, its {@link Causes}, and the {@linkplain UndoRows notes} to undo it. */
     record Undo(long term, long number, List<BatchId> needs, List<BatchId> causes, byte[] notes) {}
@@ -35,12 +40,24 @@ public final class AheadRows {
     }
 
     long lastEarly(long term) {
-        byte[] value = rows.get(lastEarlyKey(term));
-        return value == null ? 0 : Decoder.whole(value, Decoder::amount);
+        return amountAt(lastEarlyKey(term));
     }
 
     void setLastEarly(long term, long number) {
         rows.put(lastEarlyKey(term), new Encoder().number(number).finish());
+    }
+
+    boolean isFlagUp() {
+        return lastEnds(1).stream().anyMatch(last -> last.term() > amountAt(LOWERED_KEY));
+    }
+
+    void raiseFlag(long term) {
+        setLastEarly(term, lastEarly(term));
+        lowerFlagsThrough(term - 1);
+    }
+
+    void lowerFlagsThrough(long term) {
+        rows.put(LOWERED_KEY, new Encoder().number(term).finish());
     }
 
     /** The last terms that have such a batch, newest first. */
@@ -77,6 +94,11 @@ public final class AheadRows {
 
     void removeUndo(long term, long number) {
         rows.delete(undoKey(term, number));
+    }
+
+    private long amountAt(byte[] key) {
+        byte[] value = rows.get(key);
+        return value == null ? 0 : Decoder.whole(value, Decoder::amount);
     }
 
     private static byte[] lastEarlyKey(long term) {

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 final class AheadTerm {
     private static final long TICK_NANOS = 25_000_000;
     private static final long ASK_AGAIN_MILLIS = 100;
-    private static final long TESTIFY_AGAIN_NANOS = 1_000_000_000;
 
     /** After trouble, it does not run ahead for this long. */
     private static final long PAUSE_MILLIS = 1_000;
@@ -33,6 +32,7 @@ final class AheadTerm {
     private final Neighbours neighbours;
     private final RunAhead.Host host;
     private final Rollback rollback;
+    private final AheadFlag flag;
     private final EarlyArrivals arrivals;
     private final List<Runnable> whenCertain = new ArrayList<>(0);
     private long sendsFromMillis = Long.MIN_VALUE;
@@ -41,7 +41,6 @@ final class AheadTerm {
     private long promptMillis;
     private boolean isOpen;
     private boolean isTicking;
-    private boolean isWitnessed;
     private boolean hasEnded;
 
     AheadTerm(
@@ -59,6 +58,7 @@ final class AheadTerm {
         this.host = host;
         rollback = new Rollback(log, term, fates);
         finality = new LeaderFinality(log, term, loop, fates, undoBytes);
+        flag = new AheadFlag(new AheadRows(log.rows()), term, finality, fates);
         arrivals = new EarlyArrivals(loop, fates, this::takesEarly, this::deliver);
         promptMillis = loop.steadyMillis();
     }
@@ -105,7 +105,19 @@ final class AheadTerm {
     }
 
     void witnessed(long ofTerm) {
-        isWitnessed |= ofTerm == term;
+        if (ofTerm == term && !hasEnded) {
+            useRows(rollback::witnessed);
+            advance();
+        }
+    }
+
+    void reviewFlag() {
+        KernelDriver driver = host.driver();
+        useRows(() -> {
+            if (driver != null && !hasEnded && flag.lowerIfDue()) {
+                driver.confirm(() -> {});
+            }
+        });
     }
 
     /** Returns the number of the present batch if it may send to a kernel early, and otherwise {@link LinkPacket#FINAL}. */
@@ -116,7 +128,7 @@ final class AheadTerm {
         if (finality.isLate() || finality.hasSlowDisk()) {
             sendsFromMillis = loop.steadyMillis() + PAUSE_MILLIS;
         }
-        return loop.steadyMillis() >= sendsFromMillis && finality.maySendEarly()
+        return loop.steadyMillis() >= sendsFromMillis && finality.maySendEarly() && flag.raise()
                 ? finality.sendEarly(receiver)
                 : LinkPacket.FINAL;
     }
@@ -137,8 +149,14 @@ final class AheadTerm {
     }
 
     String problem() {
+        if (loop.steadyMillis() - promptMillis < PROBLEM_MILLIS) {
+            return "";
+        }
+        if (rollback.owesTestament()) {
+            return "its last leader ran ahead, and it waits for the map to save what was taken back";
+        }
         List<BatchId> awaited = isOpen ? finality.awaited() : rollback.awaited();
-        return awaited.isEmpty() || loop.steadyMillis() - promptMillis < PROBLEM_MILLIS
+        return awaited.isEmpty()
                 ? ""
                 : "it has run calls that kernel %d had not yet saved, and waits to hear whether they were"
                         .formatted(awaited.getFirst().kernel());
@@ -147,21 +165,10 @@ final class AheadTerm {
     private void rollBack() {
         isOpen = rollback.advance();
         if (isOpen) {
-            if (term > 1 && finality.isSpread()) {
-                testify(rollback.testament());
-            }
             host.open(finality);
         } else {
             ask(rollback.awaited());
             keepTicking();
-        }
-    }
-
-    /** The kernel does not wait for the answer, since calls must go on while the keepers are down. */
-    private void testify(Testament testament) {
-        if (!isWitnessed && !hasEnded) {
-            fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, testament));
-            loop.schedule(TESTIFY_AGAIN_NANOS, () -> testify(testament));
         }
     }
 
@@ -213,9 +220,12 @@ final class AheadTerm {
     }
 
     private void ask(List<BatchId> needs) {
-        if (loop.steadyMillis() >= askFromMillis && !needs.isEmpty()) {
+        if (loop.steadyMillis() >= askFromMillis && (!needs.isEmpty() || rollback.owesTestament())) {
             askFromMillis = loop.steadyMillis() + ASK_AGAIN_MILLIS;
             needs.forEach(fates::ask);
+            if (rollback.owesTestament()) {
+                fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, rollback.testament()));
+            }
         }
     }
 

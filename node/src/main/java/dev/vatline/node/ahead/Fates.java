@@ -98,6 +98,10 @@ final class Fates {
         holders(batch.kernel()).forEach(node -> post.send(node, Lane.LINKS, inquiry, false));
     }
 
+    boolean areAllKeepersUp() {
+        return self.areAllKeepersUp();
+    }
+
     void tellKeepers(PeerMessage message) {
         holders(Charter.KEEPERS).forEach(node -> post.send(node, Lane.LINKS, message, false));
     }

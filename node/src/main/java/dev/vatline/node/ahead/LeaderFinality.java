@@ -53,6 +53,7 @@ final class LeaderFinality implements Leadership {
     private Pending open = new Pending();
     private long lastNumber;
     private long lastNeedyNumber;
+    private long lastEarlyNumber;
     private long finalThrough;
     private long pendingBytes;
 
@@ -150,7 +151,17 @@ final class LeaderFinality implements Leadership {
         if (!open.receivers.contains(receiver)) {
             open.receivers.add(receiver);
         }
-        return lastNumber + 1;
+        lastEarlyNumber = lastNumber + 1;
+        return lastEarlyNumber;
+    }
+
+    boolean areEarlyBatchesFinal() {
+        return lastEarlyNumber <= finalThrough;
+    }
+
+    /** Runs a task once the present batch is final. */
+    void whenFinal(Runnable task) {
+        open.callbacks.add(task);
     }
 
     /** Runs the callbacks of the batches that have become final. */

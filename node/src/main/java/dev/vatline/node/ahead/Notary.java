@@ -25,9 +25,6 @@ final class Notary {
     private final Self self;
     private final Fates.Post post;
 
-    /** What came while this keeper did not lead. The kernel may be lost before it can repeat that to a new leader. */
-    private final Map<Integer, Testament> held = new TreeMap<>();
-
     private @Nullable Leadership granted;
     private @Nullable Leadership log;
 
@@ -43,8 +40,6 @@ final class Notary {
         loop.execute(() -> {
             if (leadership.equals(granted)) {
                 log = leadership;
-                held.values().forEach(testament -> save(leadership, testament));
-                leadership.commit(held::clear);
             }
         });
     }
@@ -55,12 +50,7 @@ final class Notary {
     }
 
     void take(int node, Testament testament) {
-        if (testament.kernel() >= self.map().kernels().size()) {
-            return;
-        }
-        if (log == null) {
-            held.merge(testament.kernel(), testament, (old, next) -> next.term() > old.term() ? next : old);
-        } else {
+        if (log != null && testament.kernel() < self.map().kernels().size() && !isAbandoned(testament.kernel())) {
             save(log, testament);
             log.commit(() -> tell(node, new PeerMessage.Witnessed(testament.kernel(), testament.term())));
         }
@@ -74,8 +64,7 @@ final class Notary {
     }
 
     private void save(Leadership leadership, Testament testament) {
-        if (!isAbandoned(testament.kernel())
-                && testament.term() > saved(leadership, testament.kernel()).term()) {
+        if (testament.term() > saved(leadership, testament.kernel()).term()) {
             Encoder row = new Encoder();
             testament.write(row);
             leadership.rows().put(rowOf(testament.kernel()), row.finish());

@@ -14,6 +14,10 @@ import java.util.stream.Stream;
  * are dead. Meanwhile it tells others what it knows so far. A batch needs only batches that were sealed before it, so two
  * leaders never wait for each other.
  *
+ * <p>If it finds an {@link AheadFlag} up, neighbours may have run batches that its log lacks. It calls those dead, and opens the
+ * kernel, only once the keepers have saved that in its {@link Testament}. Otherwise the kernel could be lost with that
+ * knowledge, and a neighbour would keep the first run of a turn that had run again.
+ *
  * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. They may already have had effects
  * elsewhere, unless its {@link Testament} calls them dead or one of their {@link Causes} is, so those are asked for instead.
  * Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
@@ -37,20 +41,41 @@ final class Rollback {
     /** How many of them are known to be final. */
     private int finals;
 
+    private boolean owesTestament;
+
     Rollback(Leadership log, long term, Fates fates) {
         this.log = log;
         this.term = term;
         this.fates = fates;
         rows = new AheadRows(log.rows());
         undos = rows.undos();
+        owesTestament = rows.isFlagUp();
         fates.askedTerms().forEach(this::recall);
     }
 
     /** Goes as far as the known fates allow, and returns whether the kernel may be opened. */
     boolean advance() {
-        if (undos.isEmpty()) {
-            return true;
+        if (!undos.isEmpty()) {
+            decideUndos();
         }
+        return undos.isEmpty() && !owesTestament;
+    }
+
+    boolean owesTestament() {
+        return owesTestament;
+    }
+
+    /** The keepers have saved this term's testament. */
+    void witnessed() {
+        if (owesTestament) {
+            owesTestament = false;
+            rows.lowerFlagsThrough(term - 1);
+            log.commit(() -> {});
+            fates.askedTerms().forEach(this::recall);
+        }
+    }
+
+    private void decideUndos() {
         long oldTerm = undos.getFirst().term();
         awaited().stream().filter(cause -> cause.kernel() == fates.kernel).forEach(own -> recall(own.term()));
         while (finals < undos.size() && isFinal(undos.get(finals))) {
@@ -65,7 +90,6 @@ final class Rollback {
                 log.confirm(() -> gone.put(need.kernel(), true));
             }
         }
-        return undos.isEmpty();
     }
 
     /** The last undecided need on each term of each kernel. */
@@ -84,7 +108,8 @@ final class Rollback {
         if (oldTerm < term) {
             long last = rows.lastEarly(oldTerm);
             boolean isUndecided = finals < undos.size() && undos.getFirst().term() == oldTerm;
-            fates.decide(oldTerm, isUndecided ? Math.min(last, undos.get(finals).number() - 1) : last, last);
+            long finalThrough = isUndecided ? Math.min(last, undos.get(finals).number() - 1) : last;
+            fates.decide(oldTerm, finalThrough, owesTestament ? Fates.OPEN : last);
         }
     }
 
@@ -93,7 +118,7 @@ final class Rollback {
         testaments.put(testament.kernel(), testament);
     }
 
-    /** This kernel's own, once it may be opened. */
+    /** This kernel's own. It need not await the rollback: a batch that dies of a need has that among its {@link Causes}. */
     Testament testament() {
         List<Testament.End> ends = rows.lastEnds(MOST_ENDS);
         return new Testament(

@@ -75,6 +75,13 @@ public final class RunAhead {
         }
     }
 
+    /** Once a second. */
+    public void tick() {
+        if (leading != null) {
+            leading.reviewFlag();
+        }
+    }
+
     /** Sends a packet of the batch that is being sealed, early or by a follower. Returns false if it must wait for the commit. */
     public boolean sendAhead(long stamp, Output.ForKernel packet) {
         if (leading == null) {

@@ -25,6 +25,7 @@ public final class Self implements Topology {
     private volatile Known known;
     private volatile long savedVersion;
     private volatile boolean knowsTokens = true;
+    private volatile boolean areAllKeepersUp;
     private volatile String configuredRegion = "";
     private Consumer<String> whenMisplaced = _ -> {};
 
@@ -88,6 +89,15 @@ public final class Self implements Topology {
 
     public void setKnowsTokens(boolean knows) {
         knowsTokens = knows;
+    }
+
+    /** Whether the map's leader has answered this node's last check-in, and said that no keeper was absent. */
+    public boolean areAllKeepersUp() {
+        return areAllKeepersUp;
+    }
+
+    public void setAllKeepersUp(boolean areUp) {
+        areAllKeepersUp = areUp;
     }
 
     /** The version of the charter that it would have after a crash. */

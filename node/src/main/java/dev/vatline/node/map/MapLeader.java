@@ -146,7 +146,8 @@ public final class MapLeader {
                 held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.as(Progress.Kind.ECHOED));
             }
         }
-        return new PeerMessage.Counted(self.charter().version(), term, isProven, records.begun(), held);
+        boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
+        return new PeerMessage.Counted(self.charter().version(), term, isProven, hasAllKeepers, records.begun(), held);
     }
 
     /** Lists vats that a kernel has given to another. */

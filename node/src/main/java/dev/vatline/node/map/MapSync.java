@@ -186,7 +186,8 @@ public final class MapSync implements MapLeader.Outlet {
                     keeper.moved(move);
                 }
             }
-            case PeerMessage.Counted(long version, long term, boolean isProven, byte[] begun, List<Progress> held) -> {
+            case PeerMessage.Counted(long version, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held) -> {
+                self.setAllKeepersUp(hasAllKeepers);
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
@@ -294,6 +295,7 @@ public final class MapSync implements MapLeader.Outlet {
                 save();
             });
             if (unansweredCheckIns > 0) {
+                self.setAllKeepersUp(false);
                 askPeers(unansweredCheckIns - 1);
             }
             unansweredCheckIns++;

@@ -211,7 +211,7 @@ public sealed interface PeerMessage {
      * @param begun a bit for each kernel that has begun
      * @param held what it remembers of the kernels that the receiver holds
      */
-    record Counted(long charterVersion, long term, boolean isProven, byte[] begun, List<Progress> held)
+    record Counted(long charterVersion, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held)
             implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */
@@ -337,7 +337,7 @@ public sealed interface PeerMessage {
             case Moved(ListedMove move) -> move.write(out.tag(51));
             case Counted it -> {
                 out.tag(13).number(it.charterVersion).number(it.term).flag(it.isProven);
-                out.bytes(it.begun).list(it.held, Progress::write);
+                out.flag(it.hasAllKeepers).bytes(it.begun).list(it.held, Progress::write);
             }
             case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
             case TellTime time ->
@@ -412,7 +412,7 @@ public sealed interface PeerMessage {
             case 10 -> new Settled(Seat.read(in), in.number());
             case 11 -> new Ask(in.number(), in.bytes());
             case 12 -> new Answer(in.number(), in.bytes());
-            case 13 -> new Counted(in.number(), in.number(), in.flag(), in.bytes(), in.list(Progress::read));
+            case 13 -> new Counted(in.number(), in.number(), in.flag(), in.flag(), in.bytes(), in.list(Progress::read));
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());

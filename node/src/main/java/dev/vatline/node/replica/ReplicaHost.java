@@ -287,6 +287,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     public void tick() {
         capture.tick();
+        ahead.tick();
         reportFilled();
         forbidSecondFounding();
         replica.setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());

@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.peer.PeerMessage;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -27,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -81,7 +82,7 @@ class RunAheadTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().start();
+    private final World world = World.plan().spreadReplicas().tuning(Tuning.DEFAULT.withRunningAhead(true)).start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final List<Station> west =
@@ -93,10 +94,9 @@ class RunAheadTest {
     }
 
     @Test
-    void itCanBeSwitchedOff() {
+    void withoutItEachHopInOneRegionTakesARoundTrip() {
         World plain = World.plan()
                 .spreadReplicas()
-                .tuning(Tuning.DEFAULT.withRunningAhead(false))
                 .start();
         Client caller = plain.client("east");
         List<Station> stations =
@@ -227,14 +227,17 @@ class RunAheadTest {
 
     @Test
     void whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour() {
-        assertThatATakenBackVisitIsUndone(0, hostsOf(5));
+        assertThat(runsATurnAgainBeforeItIsLost(0, hostsOf(5))).isTrue();
+
+        assertThat(client.await(west.get(2).visits())).as("only the warming visit").isEqualTo(1);
     }
 
     /** The keepers share kernel 3's nodes. */
     @Test
-    @ExpectedToFail("only the abandoned kernel knew that the batch was dead, so its neighbour takes it as final")
-    void soItIsIfTheKernelWasCutOffFromTheMapToo() {
-        assertThatATakenBackVisitIsUndone(1, hostsOf(3, 5));
+    void aKernelThatReachesNeitherItsNeighbourNorTheMapRunsNoTurnAgain() {
+        assertThat(runsATurnAgainBeforeItIsLost(1, hostsOf(3, 5))).isFalse();
+
+        assertThat(client.await(west.get(2).visits())).as("the turn's only run counts").isEqualTo(2);
     }
 
     /** Kernel 5 never hears that the batch was final, and the new leader's testament names its term. */
@@ -277,17 +280,17 @@ class RunAheadTest {
     }
 
     @Test
-    void atRestOnlyOneRowIsLeftForEachTerm() {
+    void atRestOnlyTheFlagAndOneRowForEachTermAreLeft() {
         warm();
 
         for (int kernel : WEST_KERNELS) {
             List<Rows.Row> rows = world.rows(kernel).scan(new byte[] {-2}, new byte[] {-2, -1}, 100, false);
-            assertThat(rows).hasSize(1).allMatch(AheadRows::owns);
+            assertThat(rows).hasSize(2).allMatch(AheadRows::owns);
         }
     }
 
-    /** Kernel 4's turn runs again under a new leader and visits a station in the east, while it is cut off from kernel 5. */
-    private void assertThatATakenBackVisitIsUndone(int eastKernel, List<Host> cutOff) {
+    /** Kernel 4 visits kernel 5 in a batch that is lost. A second run of that turn would visit the east instead. */
+    private boolean runsATurnAgainBeforeItIsLost(int eastKernel, List<Host> cutOff) {
         warm();
         Client caller = world.clientProcess("caller", "east", options -> options.onKernel(eastKernel))
                 .client();
@@ -306,13 +309,9 @@ class RunAheadTest {
         world.run(Duration.ofSeconds(1));
         lost.mend();
         first.restart();
-        assertThat(caller.await(answer)).as("the visits in the east").isEqualTo(2);
-
+        boolean hasRunAgain = world.runUntil(answer::succeeded, Duration.ofSeconds(30));
         abandonKernel4(doomed);
-
-        assertThat(client.await(west.get(2).visits()))
-                .as("only the warming visit")
-                .isEqualTo(1);
+        return hasRunAgain;
     }
 
     /** Kernels 1 and 7 have the same nodes. */
@@ -341,6 +340,7 @@ class RunAheadTest {
         return Duration.ofNanos(world.nowNanos() - startNanos);
     }
 
+    /** A leader's first batch for a neighbour only raises its flag. */
     private void warm() {
         client.await(west.getFirst().visit(west.subList(1, 3)));
         world.settle();

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -169,6 +170,7 @@ class SpreadRetirementTest {
         world = World.plan()
                 .regions(regions)
                 .spreadReplicas()
+                .tuning(Tuning.DEFAULT.withRunningAhead(true))
                 .nodesPerRegion(nodesPerRegion)
                 .start();
         operator = new Operator(world, "east");

@@ -327,7 +327,7 @@ final class SavedCluster implements AutoCloseable {
         Node node = Node.start(
                 founder.name(),
                 founding,
-                Tuning.DEFAULT,
+                Tuning.DEFAULT.withRunningAhead(true),
                 new NodeEnvironment(
                         List.of(loop),
                         process.newLoop(),
