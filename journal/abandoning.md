@@ -57,6 +57,21 @@ Nine processes on one busy machine, with 40 ms between regions, ran 400 three-pa
 Twelve seconds later the command took 7 s and two surveys, and broke 3,986 promises. Between survivors 9,659 payments were debited, 9,619 credited and 40 refunded as stranded, with none in doubt.
 All 60 surviving vats kept their names, and the tables drained to zero. This was one run.
 
+## What a finished command may leave
+
+The random runs used to end with a survey that let five kinds of repair pass, and freed broken promises' entries before they checked the tables. So they could not have seen a reference
+that was never turned to its object, stranded or renewed, nor an entry that stayed without reason. They also ran `--renew` twice before they checked it.
+
+Now they free nothing first, and check after one renewal. A further command may find only these:
+
+| Left | Why the command cannot free it |
+|---|---|
+| The entry of a [broken promise](bug-promise-broken-for-one-holder.md), if the last survey listed that very entry | Its holder's calls still waited. The command now says how many there are. |
+| A row that led to an object, or marked a stranded position | Something still named it at the last survey. |
+
+Both are bounded by what existed at the loss. An entry could free itself if the end of its path sent a receipt. I did not build that: a path can also end at a lost place with calls beyond it, so the survey
+would still be needed. Having a node survey by itself would put up to 1.5 GiB in its heap.
+
 ## Left
 
 - The keys of `/call` that lost shards kept are forgotten. Refusing all keys of those shards for a day would be safe, and would stop a third of keyed calls.

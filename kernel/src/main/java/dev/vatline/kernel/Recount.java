@@ -1,6 +1,7 @@
 package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Tally;
 import dev.vatline.kernel.vat.VatTally;
 import java.util.ArrayList;
@@ -18,7 +19,13 @@ public final class Recount {
      * @param kernels every kernel's rows by its id, sealed, at a moment when none has work or unacknowledged frames
      */
     public static List<String> check(Map<Integer, ? extends Rows> kernels) {
+        return check(kernels, List.of());
+    }
+
+    /** The same after an abandonment, whose last survey had to keep some entries. */
+    public static List<String> check(Map<Integer, ? extends Rows> kernels, List<Repair.Unpin> keptEntries) {
         Tally tally = new Tally();
+        keptEntries.forEach(tally::expectKept);
         List<String> problems = new ArrayList<>();
         new TreeMap<>(kernels).forEach((_, rows) -> {
             tally.expectRest(rows);

@@ -1,20 +1,20 @@
 package dev.vatline.kernel;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.vatline.kernel.rig.Machine;
-import dev.vatline.kernel.rig.Network;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
+import dev.vatline.kernel.rig.Network;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.rig.Wording;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bob leaves kernel 1 while something is held up. Random runs do not meet these. */
 class UnsettledMovesTest {
@@ -99,7 +99,8 @@ class UnsettledMovesTest {
         script.settle();
         Machine target = script.rig.machines.get(2);
         script.move(bob, 1, 2);
-        script.rig.clock.runUntil("Bob had left", () -> script.kernel(1).census().vats() == 0);
+        script.rig.clock.runUntil(
+                "Bob had left", () -> script.kernel(1).census().vats() == 0);
         List<byte[]> packets = script.rig.network.capture(1, 2);
         script.rig.clock.runFor(Network.DELAY_MILLIS);
         assertThat(packets).hasSizeGreaterThan(2);

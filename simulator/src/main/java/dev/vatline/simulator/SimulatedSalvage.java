@@ -1,6 +1,8 @@
 package dev.vatline.simulator;
 
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
@@ -24,6 +26,7 @@ public final class SimulatedSalvage implements Salvage.Tools {
     private final String region;
     private final SplittableRandom dice;
     private @Nullable Client client;
+    private List<Repair.Unpin> keptEntries = List.of();
     private boolean stopsEarly;
 
     /** @param region where the operator is */
@@ -56,6 +59,30 @@ public final class SimulatedSalvage implements Salvage.Tools {
         }
     }
 
+    /**
+     * Comes at rest, and frees nothing. The tables may have only the entries that the last command said it kept. Another command
+     * may have nothing to do but free those, and the rows of objects and positions that nothing names any more.
+     */
+    public void assertFinished(boolean hasRenewed) {
+        world.assertTablesEmptyBut(keptEntries);
+        List<Repair> missed = start().survey(hasRenewed).repairs().values().stream()
+                .flatMap(List::stream)
+                .filter(repair -> !onlyFrees(repair))
+                .toList();
+        if (!missed.isEmpty()) {
+            throw world.failure("the last " + (hasRenewed ? "renewal" : "repair") + " left " + missed);
+        }
+    }
+
+    private boolean onlyFrees(Repair repair) {
+        return switch (repair) {
+            case Repair.Unpin unpin -> keptEntries.contains(unpin);
+            case Repair.Redirect(long holder, long _, int home) ->
+                holder == Names.NONE && world.map().isAbandoned(home);
+            default -> repair instanceof Repair.Forget;
+        };
+    }
+
     @Override
     public AdminReply await(CompletableFuture<AdminReply> reply) {
         return world.await(reply);
@@ -80,6 +107,7 @@ public final class SimulatedSalvage implements Salvage.Tools {
     @Override
     public void repaired(Survey.Findings findings) {
         world.trace().note("a survey has found " + findings);
+        keptEntries = findings.keptEntries();
         if (stopsEarly) {
             throw new Interrupted();
         }

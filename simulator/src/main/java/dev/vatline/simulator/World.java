@@ -8,6 +8,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Recount;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.LogLine;
@@ -314,6 +315,10 @@ public final class World {
 
     /** {@linkplain #settle Settles}, and fails if a kernel has a promise's entry, a waiting or parked turn, or a wrong count. */
     public void assertTablesEmpty() {
+        assertTablesEmptyBut(List.of());
+    }
+
+    void assertTablesEmptyBut(List<Repair.Unpin> keptEntries) {
         settle();
         Map<Integer, Rows> rows = new TreeMap<>();
         for (int id : kernelIds()) {
@@ -323,7 +328,7 @@ public final class World {
                 throw failure("the tables of kernel " + id + " are not empty: " + census + fleet.parkedTurns());
             }
         }
-        List<String> miscounts = Recount.check(rows);
+        List<String> miscounts = Recount.check(rows, keptEntries);
         if (!miscounts.isEmpty()) {
             throw failure("the kernels have miscounted references: " + miscounts);
         }

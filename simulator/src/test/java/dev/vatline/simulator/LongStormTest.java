@@ -27,7 +27,9 @@ class LongStormTest {
         Plan plan = World.plan()
                 .seed(seed)
                 .logTuning(LogTuning.TINY)
-                .tuning(Tuning.DEFAULT.withRunningAhead(true).withDeadAfterMillis(random.nextBoolean() ? 7_000 : 60_000))
+                .tuning(Tuning.DEFAULT
+                        .withRunningAhead(true)
+                        .withDeadAfterMillis(random.nextBoolean() ? 7_000 : 60_000))
                 .syncTimes(Duration.ZERO, Duration.ofMillis(random.nextInt(1, 40)));
         Plan placed = switch (random.nextInt(4)) {
             case 0 -> plan.nodesPerRegion(2).spreadReplicas();

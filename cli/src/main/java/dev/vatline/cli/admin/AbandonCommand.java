@@ -149,6 +149,12 @@ public final class AbandonCommand implements Callable<Integer> {
                             + " the holder lets go or renews. `vatline abandon --renew` renews them all.%n",
                     report.strandedReferences());
         }
+        if (report.keptEntries() > 0) {
+            System.out.printf(
+                    "Broken promises that stay in their holders' tables: %d. Calls on them may still be waiting. Run"
+                            + " `vatline abandon` again later to free them.%n",
+                    report.keptEntries());
+        }
     }
 
     private record Tools(ClientOptions options) implements Salvage.Tools {

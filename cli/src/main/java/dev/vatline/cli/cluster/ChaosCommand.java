@@ -114,7 +114,9 @@ public final class ChaosCommand implements Callable<Integer> {
             ChaosReport report = running
                     ? chaos.onRunningCluster(cluster.clientOptions())
                     : chaos.onLocalCluster(
-                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread).runningAhead(runAhead),
+                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes)
+                                    .spread(spread)
+                                    .runningAhead(runAhead),
                             kinds,
                             Duration.ofSeconds(holdSeconds),
                             overlap);

@@ -54,7 +54,8 @@ public final class SimCommand implements Callable<Integer> {
 
     @Option(
             names = "--abandon",
-            description = "Abandon a region or two in every run, while vats move and long programs go on.")
+            description =
+                    "Abandon a region or two in every run, while vats move and long programs go on. With --spread, abandon kernels that run ahead.")
     private boolean abandon;
 
     @Option(names = "--moves", description = "Move vats from kernel to kernel in every run, and not only in some.")
@@ -119,7 +120,7 @@ public final class SimCommand implements Callable<Integer> {
 
     private Setting setting(long ofSeed) {
         if (abandon) {
-            return Setting.abandoning(ofSeed);
+            return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
         }
         Setting setting = gathered
                 ? Setting.gathered(ofSeed)

@@ -143,7 +143,8 @@ public final class Arriving {
         if (move.phase == Phase.RECEIVING) {
             // What is still leaving the gate adds to the copy, and may complete it. Any later frame is stranded.
             if (protocol.links.isReleasingAfter(move.source)
-                    || !rows.walk(move.vat, VatRows.WAITING, move.walk, rows.pageBytes, key -> dropWaiting(move.vat, key))) {
+                    || !rows.walk(
+                            move.vat, VatRows.WAITING, move.walk, rows.pageBytes, key -> dropWaiting(move.vat, key))) {
                 return;
             }
             move.phase = Phase.DISCARDING;

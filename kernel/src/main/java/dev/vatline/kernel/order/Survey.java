@@ -47,6 +47,7 @@ public final class Survey extends Tally {
      * @param lastBatches by kernel, for its first {@link Repair.Batch}
      * @param isLast false if another survey must follow these repairs
      * @param strandedReferences how many references to surviving objects are broken, and stay so
+     * @param keptEntries the broken promises' entries that must stay for now, each as the repair that a later survey gives
      * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
      * @param hasLostCallers whether one has yet to settle a result whose key a lost session may have kept
      */
@@ -55,12 +56,13 @@ public final class Survey extends Tally {
             Map<Integer, Long> lastBatches,
             boolean isLast,
             long strandedReferences,
+            List<Repair.Unpin> keptEntries,
             boolean hasLostRequests,
             boolean hasLostCallers) {}
 
     private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
 
-    private record Pin(int kernel, long ticket, Repair.Unpin repair) {}
+    private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {}
 
     private final Set<Integer> abandoned;
     private final LinkSurvey links = new LinkSurvey();
@@ -202,7 +204,14 @@ public final class Survey extends Tally {
         boolean isLast = !mustWait && repairs.isEmpty();
         counts.forEach(this::credit);
         withdrawRedirects();
-        pins.stream().filter(pin -> !paths.hasCalls(pin.ticket)).forEach(pin -> add(pin.kernel, pin.repair));
+        List<Repair.Unpin> keptEntries = new ArrayList<>();
+        for (Pin pin : pins) {
+            if (pin.isTold && !paths.hasCalls(pin.ticket)) {
+                add(pin.kernel, pin.repair);
+            } else {
+                keptEntries.add(pin.repair);
+            }
+        }
         for (int id : lastBatches.keySet()) {
             links.strandedAt(id).stream()
                     .filter(position -> !followed.contains(position))
@@ -220,6 +229,7 @@ public final class Survey extends Tally {
                 lastBatches,
                 isLast && !hasRenewed,
                 stranded,
+                keptEntries,
                 hasLostCalls || paths.hasLostHostWaiting(),
                 paths.hasLostCallerWaiting());
     }
@@ -290,8 +300,8 @@ public final class Survey extends Tally {
             return;
         }
         paths.entry(kernel, key.major(), entry);
-        if (entry.isPinned && entry.outcome != null) {
-            pins.add(new Pin(kernel, entry.ticket, new Repair.Unpin(key.major(), handle.name)));
+        if (entry.isPinned) {
+            pins.add(new Pin(kernel, entry.ticket, entry.outcome != null, new Repair.Unpin(key.major(), handle.name)));
         }
         boolean isStranded = Errors.stranded().equals(entry.cut);
         boolean mayBeStranded = Names.kind(handle.name) == Names.Kind.OBJECT && handle.followed().length > 0;

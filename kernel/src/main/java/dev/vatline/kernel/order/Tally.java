@@ -29,11 +29,17 @@ public sealed class Tally permits Survey {
     private final List<String> problems = new ArrayList<>();
     private final Set<Integer> abandonedKernels = new HashSet<>();
     private final Set<Long> departed = new HashSet<>();
+    private final Set<Key> keptEntries = new HashSet<>();
 
     public void expectRest(Rows rows) {
         for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING, Space.PACES)) {
             busy.forEach(rows, (key, _) -> problems.add("not at rest: " + busy + " has " + key));
         }
+    }
+
+    /** Excuses an entry that the last survey had to keep. */
+    public void expectKept(Repair.Unpin entry) {
+        keptEntries.add(new Key(entry.holder(), entry.promise()));
     }
 
     public void read(Rows rows) {
@@ -148,7 +154,8 @@ public sealed class Tally permits Survey {
 
     void count(Key key, Entry entry) {
         expect(
-                entry.mentions > 0 || (entry.isUnresolved() && entry.isShared && entry.calls > 0),
+                entry.mentions > 0
+                        || ((entry.isUnresolved() || keptEntries.contains(key)) && entry.isShared && entry.calls > 0),
                 key.minor(),
                 "stays in a c-list for no reason");
         count(entry.handle);

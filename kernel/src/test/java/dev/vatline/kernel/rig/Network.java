@@ -1,10 +1,10 @@
 package dev.vatline.kernel.rig;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Carries packets between kernels: in a fixed time, or as badly as the weather allows. */
 public final class Network {

@@ -9,8 +9,6 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Testament;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -55,7 +55,8 @@ public final class Salvage {
      *
      * @param notes what an operator must know of the directory
      */
-    public record Report(List<String> notes, int surveys, long brokenPromises, long strandedReferences) {}
+    public record Report(
+            List<String> notes, int surveys, long brokenPromises, long strandedReferences, int keptEntries) {}
 
     private final AdminClient admin;
     private final Tools tools;
@@ -103,7 +104,12 @@ public final class Salvage {
                     String held = (findings.hasLostRequests() ? HELD_KEYS : HELD_SESSIONS) + REMEDY;
                     notes = Stream.concat(notes.stream(), Stream.of(held)).toList();
                 }
-                return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
+                return new Report(
+                        notes,
+                        surveys,
+                        brokenPromises,
+                        findings.strandedReferences(),
+                        findings.keptEntries().size());
             }
         }
         throw new BackupException(

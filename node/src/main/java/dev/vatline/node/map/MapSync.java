@@ -186,7 +186,13 @@ public final class MapSync implements MapLeader.Outlet {
                     keeper.moved(move);
                 }
             }
-            case PeerMessage.Counted(long version, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held) -> {
+            case PeerMessage.Counted(
+                    long version,
+                    long term,
+                    boolean isProven,
+                    boolean hasAllKeepers,
+                    byte[] begun,
+                    List<Progress> held) -> {
                 self.setAllKeepersUp(hasAllKeepers);
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);

@@ -211,7 +211,8 @@ public sealed interface PeerMessage {
      * @param begun a bit for each kernel that has begun
      * @param held what it remembers of the kernels that the receiver holds
      */
-    record Counted(long charterVersion, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held)
+    record Counted(
+            long charterVersion, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held)
             implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */

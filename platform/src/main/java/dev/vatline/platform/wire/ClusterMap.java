@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,10 +191,14 @@ public record ClusterMap(
 
     /** The kernels that cannot go on without a region, since it has most of their replicas. */
     public List<Integer> kernelsLostWith(String region) {
+        return kernelsLostWith(node -> node.region.equals(region));
+    }
+
+    public List<Integer> kernelsLostWith(Predicate<Member> isLost) {
         return liveKernels().stream()
                 .filter(seat -> 2
                                 * seat.holders().stream()
-                                        .filter(id -> !node(id).region.equals(region))
+                                        .filter(id -> !isLost.test(node(id)))
                                         .count()
                         <= seat.replicas().size())
                 .map(Seat::kernel)

@@ -25,7 +25,7 @@ public enum Chore {
     SURVEY,
     /** Changes the placement, if the cluster can have either. */
     CONVERT,
-    /** Loses a region for good, and abandons its kernels. A run with this chore has no other, but for {@link #MOVE_VATS} and {@link #GO_ON}. */
+    /** Loses nodes for good, and abandons their kernels. It goes only with {@link #MOVE_VATS}, {@link #GO_ON} and {@link #GATHER}. */
     ABANDON,
     /** Around each loss, keeps moving, making and ending vats. Adds a node after the repairs, and may then lose another region. */
     GO_ON,

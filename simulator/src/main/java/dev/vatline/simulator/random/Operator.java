@@ -207,10 +207,15 @@ final class Operator {
         }
     }
 
+    /** Keeps a client's session out of the kernels that may be lost. */
+    ClientOptions shelter(ClientOptions options) {
+        return setting.losesPairs() ? options.onKernel(0) : options;
+    }
+
     /** A client that starts with no address but that of a drained or dead node could never find the cluster. */
     ClientOptions configure(ClientOptions options) {
         if (!has(Chore.DRAIN) && !has(Chore.MOVE) && !outlives()) {
-            return options;
+            return shelter(options);
         }
         List<Address> all = Stream.concat(options.addresses().stream(), addresses())
                 .distinct()

@@ -57,13 +57,13 @@ public final class RandomRun {
     private List<Step> history = List.of();
     private long faults;
     private boolean isRestored;
-    private @Nullable LostRegions loss;
+    private @Nullable LostNodes loss;
     private final Set<String> survivors = new TreeSet<>();
     private boolean areFaultsOn;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
-        recorder = new Recorder(new Bugs(setting.seed()));
+        recorder = new Recorder(new Bugs(setting.seed()), setting.losesPairs());
     }
 
     public static Verdict of(Setting setting) {
@@ -129,7 +129,7 @@ public final class RandomRun {
                 ? outsiders.getLast().die(world)
                 : CompletableFuture.completedFuture(null);
         if (setting.chores().contains(Chore.ABANDON)) {
-            loseRegions(world, operator, "v" + doomed);
+            loseNodes(world, operator, "v" + doomed);
         }
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
@@ -166,8 +166,8 @@ public final class RandomRun {
         return areFaultsOn || !setting.chores().contains(Chore.OUTLIVE);
     }
 
-    private void loseRegions(World world, Operator operator, String mayHaveEnded) {
-        loss = new LostRegions(world, setting, recorder);
+    private void loseNodes(World world, Operator operator, String mayHaveEnded) {
+        loss = new LostNodes(world, setting, recorder);
         loss.play();
         Map<String, Set<Integer>> kernelsByVat = new HashMap<>();
         homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
@@ -238,11 +238,9 @@ public final class RandomRun {
                 // Closing lists the failures that the clients never looked at.
                 comeToRest(world, List.of());
             }
-            if (loss != null) {
-                loss.tidy();
-            }
-            world.assertTablesEmpty();
-            if (loss != null) {
+            if (loss == null) {
+                world.assertTablesEmpty();
+            } else {
                 loss.check(survivors);
             }
         }
@@ -251,7 +249,7 @@ public final class RandomRun {
 
     /** Makes the vats and the clients, and starts their programs. */
     private Outsider setUp(World world, SplittableRandom dice, Operator operator) {
-        SimulatedClient process = world.clientProcess("director", "east");
+        SimulatedClient process = world.clientProcess("director", "east", operator::shelter);
         Client client = process.client();
         List<Performer> made = new ArrayList<>();
         for (int vat = 0; vat < setting.vats(); vat++) {

@@ -40,11 +40,15 @@ final class Recorder {
     private final Map<Ref, Ref> commonNames = new HashMap<>();
     private final LastLeaders leaders = new LastLeaders();
 
+    private final EarlyPackets earlyPackets = new EarlyPackets();
+    private final boolean marksPackets;
     private long numbers;
 
     final Bugs bugs;
 
-    Recorder(Bugs bugs) {
+    /** @param marksPackets whether to watch {@link EarlyPackets}, which gives rows to batches that would have none */
+    Recorder(Bugs bugs, boolean marksPackets) {
+        this.marksPackets = marksPackets;
         this.bugs = bugs;
     }
 
@@ -70,6 +74,9 @@ final class Recorder {
     Kernel open(int id, Rows rows, Programs programs, Settings settings, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
         Kernel kernel = Kernel.open(id, rows, watch(programs, rows, own, trueTime), settings);
+        if (marksPackets) {
+            kernel = earlyPackets.watch(id, kernel, own, () -> save(new Step("kernel", 0, List.of()), rows, own));
+        }
         return Interposed.around(Kernel.class, kernel, "lead", arguments -> {
             leaders.opened(id, (int) arguments[0], own);
             return arguments;
@@ -86,15 +93,19 @@ final class Recorder {
                     && (hasBug || turn.parked() == Turn.Parked.ALONE || !(turn.outcome() instanceof Outcome.Failure))) {
                 trueTime.get().ifPresent(notes.events::add);
                 Step step = new Step(delivery.vatName(), delivery.timeMillis(), notes.events);
-                delivery.whenSaved(() -> {
-                    rows.insert(key(steps.size()), new byte[1]);
-                    own.set(steps.size());
-                    steps.add(step);
-                });
+                delivery.whenSaved(() -> save(step, rows, own));
             }
             // The runtime parks a step for any exception, but a call only if its object cannot be read.
             return hasBug && !delivery.isContinuation() ? Turn.parked((Outcome.Failure) turn.outcome()) : turn;
         });
+    }
+
+    private int save(Step step, Rows rows, BitSet own) {
+        int number = steps.size();
+        rows.insert(key(number), new byte[1]);
+        own.set(number);
+        steps.add(step);
+        return number;
     }
 
     /** The promises that vats have made or called for, and that nobody has seen settle. Some of those turns may be lost. */
@@ -122,9 +133,12 @@ final class Recorder {
     List<Step> history(List<Rows> kernels, List<Integer> gone) {
         BitSet committed = (BitSet) ofClients.clone();
         kernels.forEach(rows -> committed.or(stepsIn(rows)));
-        gone.forEach(kernel -> committed.or(leaders.stepsOf(kernel)));
+        List<BitSet> lostLeaders = gone.stream().map(leaders::stepsOf).toList();
+        lostLeaders.forEach(committed::or);
+        earlyPackets.undoDead(committed, lostLeaders);
         return committed.stream()
                 .mapToObj(steps::get)
+                .filter(step -> !step.events().isEmpty())
                 .map(new Renaming(commonNames)::apply)
                 .toList();
     }

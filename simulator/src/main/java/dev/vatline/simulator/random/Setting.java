@@ -39,6 +39,7 @@ public record Setting(
     private static final int TIMED_EVERY = 10;
     private static final int OPERATED_EVERY = 3;
     private static final int ABANDONING_EVERY = 13;
+    private static final int SPREAD_LOSS_EVERY = 17;
     private static final Tuning HASTY = new Tuning(Settings.DEFAULT, 200, 1000, 32, true, 100);
 
     /** Programs this slow are still busy when elections end and damaged nodes come back. */
@@ -75,6 +76,9 @@ public record Setting(
         int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
         int clients = dice.nextInt(3);
         if (seed % ABANDONING_EVERY == 5 && nodes.isEmpty()) {
+            if (seed / ABANDONING_EVERY % SPREAD_LOSS_EVERY == 0) {
+                return abandoningSpread(seed);
+            }
             boolean isReplicated = dice.nextInt(6) == 0;
             return new Setting(
                     seed,
@@ -143,11 +147,28 @@ public record Setting(
                 false);
     }
 
+    /** As {@link #abandoning}, with spread kernels that are lost while they run ahead. */
+    public static Setting abandoningSpread(long seed) {
+        Setting usual = of(seed, OptionalInt.of(9));
+        SplittableRandom dice = new SplittableRandom(seed * 71);
+        Set<Chore> chores = EnumSet.of(Chore.ABANDON, Chore.GATHER);
+        if (dice.nextInt(3) == 0) {
+            chores.addAll(Set.of(Chore.GO_ON, Chore.MOVE_VATS));
+        }
+        Temperament lasting = usual.temperament.withPace(dice.nextInt(15, 30), dice.nextInt(600, 1200));
+        return new Setting(seed, 3, 3, 3, dice.nextInt(4, 7), usual.clients, usual.faults, chores, lasting, false);
+    }
+
     /** This run, with its vats moving all the time. */
     public Setting withMoves() {
         Set<Chore> more = EnumSet.of(Chore.MOVE_VATS);
         more.addAll(chores);
         return new Setting(seed, regions, nodesPerRegion, replicas, vats, clients, faults, more, temperament, false);
+    }
+
+    /** Whether it loses {@linkplain LostPair pairs of nodes}, since its kernels would outlive a region. */
+    boolean losesPairs() {
+        return chores.containsAll(Set.of(Chore.ABANDON, Chore.GATHER));
     }
 
     /** A cut ends a client, so such a run has none but its director. */
@@ -197,7 +218,7 @@ public record Setting(
 
     int kernelOf(int vat, int kernels, SplittableRandom dice) {
         if (chores.contains(Chore.GATHER) && vat != 3) {
-            return vat % nodesPerRegion;
+            return vat % nodesPerRegion + (losesPairs() ? nodesPerRegion : 0);
         }
         return kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
     }
@@ -217,7 +238,7 @@ public record Setting(
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
         if (replicas == 3
                 && regions == 3
-                && !chores.contains(Chore.ABANDON)
+                && (!chores.contains(Chore.ABANDON) || losesPairs())
                 && (nodesPerRegion < 3 || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
@@ -241,6 +262,12 @@ public record Setting(
             // Copies in escrow save most of the frames whose loss would strand others.
             tuning = new Tuning(Settings.DEFAULT, 200, 1000, 32, false, 100);
         }
+        if (losesPairs()) {
+            // Replicas that were rebuilt elsewhere could give a pair the map.
+            tuning = tuning.withDeadAfterMillis(Tuning.DEFAULT.deadAfterMillis());
+        }
+        tuning =
+                tuning.withRunningAhead(chores.contains(Chore.GATHER) || new SplittableRandom(seed * 73).nextBoolean());
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(

@@ -66,7 +66,7 @@ class BrokenForOneHolderTest {
         Deferred<Caller> later = site.client.newPromise();
         site.client.await(ann.callOn(later.promise()));
         site.move("ann", 1);
-        site.abandonTheSouth();
+        assertThat(site.abandonTheSouth().keptEntries()).isOne();
 
         later.resolver().resolve(ann);
         site.world.settle();
@@ -74,5 +74,6 @@ class BrokenForOneHolderTest {
         assertThat(site.client.await(ann.numbers()))
                 .as("the last of her first calls, and any that came out of turn")
                 .containsExactly(CALLS - 1);
+        assertThat(site.repair().keptEntries()).isZero();
     }
 }

@@ -1,11 +1,5 @@
 package dev.vatline.simulator.node;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.node.peer.PeerMessage.LinkPacket;
-import dev.vatline.node.peer.PeerMessage.Notice;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -13,12 +7,18 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerMessage.LinkPacket;
+import dev.vatline.node.peer.PeerMessage.Notice;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.RunAheadTest.Station;
 import dev.vatline.simulator.node.RunAheadTest.Stop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,10 +37,13 @@ class FailoverWithoutTheMapTest {
 
         Line(Tuning tuning, long seed) {
             world = World.plan().seed(seed).spreadReplicas().tuning(tuning).start();
-            client = world.clientProcess("client", "south", options -> options.onKernel(8)).client();
+            client = world.clientProcess("client", "south", options -> options.onKernel(8))
+                    .client();
             stations = Stream.of(1, 2)
                     .map(kernel -> client.await(client.create(
-                            "station-" + kernel, Station.class, Blueprint.of(Stop.class).onKernel(kernel))))
+                            "station-" + kernel,
+                            Station.class,
+                            Blueprint.of(Stop.class).onKernel(kernel))))
                     .toList();
             world.run(NOTICING);
             assertThat(client.await(visit())).isEqualTo(2);
@@ -164,6 +167,7 @@ class FailoverWithoutTheMapTest {
         line.client.await(line.visit());
         line.world.settle();
 
-        assertThat(line.world.runUntil(line.visit()::succeeded, Duration.ofMillis(100))).isTrue();
+        assertThat(line.world.runUntil(line.visit()::succeeded, Duration.ofMillis(100)))
+                .isTrue();
     }
 }

@@ -1,7 +1,5 @@
 package dev.vatline.simulator.node;
 
-import dev.vatline.node.peer.PeerMessage;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -82,7 +80,10 @@ class RunAheadTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().tuning(Tuning.DEFAULT.withRunningAhead(true)).start();
+    private final World world = World.plan()
+            .spreadReplicas()
+            .tuning(Tuning.DEFAULT.withRunningAhead(true))
+            .start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final List<Station> west =
@@ -95,9 +96,7 @@ class RunAheadTest {
 
     @Test
     void withoutItEachHopInOneRegionTakesARoundTrip() {
-        World plain = World.plan()
-                .spreadReplicas()
-                .start();
+        World plain = World.plan().spreadReplicas().start();
         Client caller = plain.client("east");
         List<Station> stations =
                 WEST_KERNELS.stream().map(kernel -> create(caller, kernel)).toList();
@@ -229,7 +228,9 @@ class RunAheadTest {
     void whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour() {
         assertThat(runsATurnAgainBeforeItIsLost(0, hostsOf(5))).isTrue();
 
-        assertThat(client.await(west.get(2).visits())).as("only the warming visit").isEqualTo(1);
+        assertThat(client.await(west.get(2).visits()))
+                .as("only the warming visit")
+                .isEqualTo(1);
     }
 
     /** The keepers share kernel 3's nodes. */
@@ -237,7 +238,9 @@ class RunAheadTest {
     void aKernelThatReachesNeitherItsNeighbourNorTheMapRunsNoTurnAgain() {
         assertThat(runsATurnAgainBeforeItIsLost(1, hostsOf(3, 5))).isFalse();
 
-        assertThat(client.await(west.get(2).visits())).as("the turn's only run counts").isEqualTo(2);
+        assertThat(client.await(west.get(2).visits()))
+                .as("the turn's only run counts")
+                .isEqualTo(2);
     }
 
     /** Kernel 5 never hears that the batch was final, and the new leader's testament names its term. */

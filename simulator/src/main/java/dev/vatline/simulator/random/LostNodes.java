@@ -1,8 +1,6 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
-import dev.vatline.kernel.order.Repair;
-import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
@@ -23,14 +21,12 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loses regions in a random run, and abandons their kernels. A lost region is only cut off, so it runs on, and it may
- * come back as soon as the map has given it up.
+ * Plays each {@link Loss} of a random run, and abandons its kernels. The lost nodes may come back as soon as the map has given
+ * them up.
  */
-final class LostRegions {
+final class LostNodes {
     private static final List<String> CAUSES = List.of("abandoned", "resolver was let go");
     private static final String REFUSAL = "was lost, and an operator has abandoned it";
-    private static final Set<Class<? extends Repair>> HARMLESS = Set.of(
-            Repair.Unpin.class, Repair.Forget.class, Repair.Redirect.class, Repair.Strand.class, Repair.Renew.class);
     private static final String SURVIVOR = "east";
     private static final int MOST_ATTEMPTS = 120;
 
@@ -39,14 +35,14 @@ final class LostRegions {
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
     private final @Nullable PromiseBreaker breaker;
-    private final List<String> lost;
+    private final List<Loss> lost;
     private final boolean goesOn;
     private final List<Event> repairedSpans = new ArrayList<>();
     private long firstAskedMillis = Long.MAX_VALUE;
     private long repairedMillis = Long.MAX_VALUE;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
-    LostRegions(World world, Setting setting, Recorder recorder) {
+    LostNodes(World world, Setting setting, Recorder recorder) {
         this.world = world;
         this.setting = setting;
         goesOn = setting.chores().contains(Chore.GO_ON);
@@ -54,13 +50,18 @@ final class LostRegions {
         breaker = goesOn && setting.seed() % 3 == 0 ? new PromiseBreaker(world, recorder, setting.seed()) : null;
         tools = new SimulatedSalvage(world, SURVIVOR);
         List<String> others = dice.nextBoolean() ? List.of("west", "south") : List.of("south", "west");
-        lost = others.subList(0, setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1);
+        lost = others.stream()
+                .limit(setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1)
+                .<Loss>map(region -> setting.losesPairs()
+                        ? new LostPair(world, region.equals("west") ? 1 : 2, dice)
+                        : new LostRegion(world, region, dice, goesOn))
+                .toList();
     }
 
     /** Comes among the faults, and ends them. */
     void play() {
-        for (String region : lost) {
-            abandon(region);
+        for (Loss loss : lost) {
+            abandon(loss);
             breakSome();
             if (goesOn && dice.nextInt(3) == 0) {
                 stopHalfWay();
@@ -69,11 +70,11 @@ final class LostRegions {
             for (int attempt = dice.nextInt(3); attempt > 0; attempt--) {
                 world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
                 salvage();
-                heal(region);
+                heal(loss);
             }
             if (goesOn && dice.nextInt(4) > 0) {
                 finishRepairs();
-                goOn(region);
+                goOn(loss);
             }
         }
         finishRepairs();
@@ -100,37 +101,11 @@ final class LostRegions {
         return new Event.MayBeLost(vats, firstAskedMillis, CAUSES);
     }
 
-    /**
-     * Comes at rest. An entry whose calls still waited at the last survey stays until the next one. That must find
-     * nothing which anybody waits for, and only those entries are freed before the tables are checked.
-     */
-    void tidy() {
-        Survey.Findings findings = tools.start().survey(false);
-        List<Repair> repairs =
-                findings.repairs().values().stream().flatMap(List::stream).toList();
-        if (repairs.stream().anyMatch(repair -> !HARMLESS.contains(repair.getClass()))) {
-            throw world.failure("the last repair left " + repairs);
-        }
-        findings.repairs().forEach((kernel, found) -> {
-            List<Repair> unpins =
-                    found.stream().filter(Repair.Unpin.class::isInstance).toList();
-            if (!unpins.isEmpty()) {
-                Repair.Batch batch = new Repair.Batch(
-                        findings.lastBatches().getOrDefault(kernel, 0L),
-                        dice.nextLong(1, Long.MAX_VALUE),
-                        unpins,
-                        false);
-                var _ = world.await(world.operator(SURVIVOR)
-                        .ask(new AdminRequest.MakeRepairs(kernel, world.map().version(), batch)));
-                world.settle();
-            }
-        });
-    }
-
     /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
     void check(Set<String> survivors) {
+        tools.assertFinished(false);
         tools.start().run(true);
-        world.settle();
+        tools.assertFinished(true);
         tools.start().run(true);
         world.assertTablesEmpty();
         if (!tools.start().survey(true).repairs().isEmpty()) {
@@ -177,15 +152,12 @@ final class LostRegions {
         }
     }
 
-    private void goOn(String lostRegion) {
+    private void goOn(Loss loss) {
         if (dice.nextBoolean()) {
-            String name = "after-" + lostRegion;
+            String name = "after-" + loss.name();
             world.startNode(name, SURVIVOR);
             Amendment add = new Amendment.Add(name, SURVIVOR, Host.addressOf(name));
-            for (int attempt = 0;
-                    !(world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add)))
-                            instanceof AdminReply.Done);
-                    attempt++) {
+            for (int attempt = 0; !amend(add); attempt++) {
                 pause(attempt, name + " was never added");
             }
         }
@@ -194,7 +166,7 @@ final class LostRegions {
         }
         world.run(Duration.ofMillis(dice.nextInt(1000, 8000)));
         breakSome();
-        heal(lostRegion);
+        heal(loss);
     }
 
     private void endRepairedSpan(long untilMillis) {
@@ -204,34 +176,21 @@ final class LostRegions {
         repairedMillis = Long.MAX_VALUE;
     }
 
-    /** Its paths fail one after another, so that others hear of frames that never arrive. */
-    private void abandon(String region) {
+    private void abandon(Loss loss) {
         if (setting.replicas() > 1) {
             // The map outlives a region only if its other two replicas are sound.
             world.heal();
-            world.runUntil(this::isEveryReplicaSound);
-        }
-        List<Host> outside = new ArrayList<>(hostsOutside(region));
-        while (!outside.isEmpty() && dice.nextInt(20) > 0) {
-            String neighbour = outside.get(dice.nextInt(outside.size())).region();
-            List<Host> some = outside.stream()
-                    .filter(host -> host.region().equals(neighbour))
-                    .toList();
-            outside.removeAll(some);
-            boolean isInward = goesOn && dice.nextBoolean();
-            for (Host doomed : hostsIn(region)) {
-                some.forEach(other -> world.network().freeze(isInward ? other : doomed, isInward ? doomed : other));
+            for (int attempt = 0; !isEveryReplicaSound(); attempt++) {
+                pause(attempt, "some replicas never caught up");
             }
-            world.run(Duration.ofMillis(dice.nextInt(100, dice.nextBoolean() ? 400 : 2000)));
         }
-        world.heal();
-        world.isolate(region);
+        loss.strike();
         endRepairedSpan(world.now().toEpochMilli());
         firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());
-        for (int attempt = 0; !(tools.abandon(region) instanceof AdminReply.Done); attempt++) {
-            pause(attempt, "the kernels of " + region + " were never abandoned");
+        for (int attempt = 0; !amend(loss.abandonment()); attempt++) {
+            pause(attempt, "the kernels of " + loss.name() + " were never abandoned");
         }
-        heal(region);
+        heal(loss);
         for (int attempt = 0;
                 setting.replicas() > 1
                         && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING);
@@ -252,10 +211,10 @@ final class LostRegions {
                                 replica.knowsLeader() && replica.lagging().isEmpty());
     }
 
-    private void heal(String region) {
+    private void heal(Loss loss) {
         world.heal();
         if (dice.nextBoolean()) {
-            world.isolate(region);
+            loss.isolate();
         }
     }
 
@@ -277,15 +236,7 @@ final class LostRegions {
         world.run(Duration.ofMillis(500));
     }
 
-    private List<Host> hostsIn(String region) {
-        return world.hosts().stream()
-                .filter(host -> host.region().equals(region))
-                .toList();
-    }
-
-    private List<Host> hostsOutside(String region) {
-        return world.hosts().stream()
-                .filter(host -> !host.region().equals(region))
-                .toList();
+    private boolean amend(Amendment amendment) {
+        return world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(amendment))) instanceof AdminReply.Done;
     }
 }

@@ -1,0 +1,16 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.node.charter.Amendment;
+
+/** Some nodes that a run loses for good. They are only cut off, so they run on. */
+interface Loss {
+    String name();
+
+    /** Plays the faults that lead up to it. It leaves none, except that these nodes are cut off. */
+    void strike();
+
+    void isolate();
+
+    /** What an operator asks of the map. */
+    Amendment.Abandon abandonment();
+}
