@@ -7,6 +7,7 @@ import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
 import java.time.Duration;
@@ -37,10 +38,14 @@ public final class SimulatedSalvage implements Salvage.Tools {
         dice = world.random();
     }
 
-    /** Asks once for the map to abandon a region's kernels. That is refused until its nodes have been silent for a while. */
+    /** Asks once for the map to abandon a region's kernels, chosen as the command does. That is refused until its nodes have been silent for a while. */
     public AdminReply abandon(String lost) {
+        AdminReply status = await(admin.ask(new AdminRequest.Status()));
+        if (!(status instanceof AdminReply.Reports reports)) {
+            return status;
+        }
         return await(admin.ask(
-                new AdminRequest.Amend(new Amendment.Abandon(world.map().kernelsLostWith(lost), lost))));
+                new AdminRequest.Amend(new Amendment.Abandon(new Health(reports).kernelsLostWith(lost), lost))));
     }
 
     public Salvage start() {

@@ -27,7 +27,11 @@ class LossWhileSpreadingTest {
         world.nodesIn("south").forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(15));
         assertThat(world.map().kernelsLostWith("south")).doesNotContainAnyElementsOf(caught);
-        assertThat(site.tools.abandon("south").toString()).contains("these are down too: " + caught);
+        var tooFew = new Amendment.Abandon(site.world.map().kernelsLostWith("south"), "south");
+        assertThat(site.world
+                        .await(site.world.operator("east").ask(new AdminRequest.Amend(tooFew)))
+                        .toString())
+                .contains("these are down too: " + caught);
 
         List<Integer> lost = health().kernelsLostWith("south");
         site.amend(new Amendment.Abandon(lost, "south"));
