@@ -123,7 +123,7 @@ record ClusterFiles(Path folder) {
             if (Files.exists(config)) {
                 replaceClassPath(config);
             } else {
-                Files.writeString(config, own(plan, node.name()) + plan.settings() + "\n" + founding);
+                Files.writeString(config, own(node.name()) + plan.settings() + "\n" + founding);
             }
         }
         Files.write(
@@ -191,7 +191,7 @@ record ClusterFiles(Path folder) {
                         .toList());
     }
 
-    private String own(ClusterPlan plan, String name) {
+    private String own(String name) {
         return """
                 name = "%1$s"
                 data = "data"

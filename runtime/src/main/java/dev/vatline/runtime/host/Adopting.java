@@ -39,15 +39,15 @@ record Adopting(Table<String, AdoptedClasses> adopters, Hosts hosts, Waits waits
 
     /** Follows each change to a program's code. */
     void retryParked(String program) {
-        if (adopters.get(NO_PROGRAM) instanceof AdoptedClasses adopter
-                && adopter.program().equals(program)) {
+        AdoptedClasses adopter = adopters.get(NO_PROGRAM);
+        if (adopter != null && adopter.program().equals(program)) {
             hosts.scope().add(new Act.RetryParked(NO_PROGRAM), 0);
         }
     }
 
     void requireNoRival(String program) {
-        if (adopters.get(NO_PROGRAM) instanceof AdoptedClasses adopter
-                && !adopter.program().equals(program)) {
+        AdoptedClasses adopter = adopters.get(NO_PROGRAM);
+        if (adopter != null && !adopter.program().equals(program)) {
             throw new Refusals.UpgradeRefused("the program " + adopter.program()
                     + " has already adopted the class path's vats: upgrade that one");
         }

@@ -159,7 +159,8 @@ public final class KernelPrograms implements Programs {
     }
 
     String programOf(String madeWith, Delivery delivery) {
-        return madeWith.isEmpty() && adopter(delivery) instanceof AdoptedClasses classes ? classes.program() : madeWith;
+        AdoptedClasses classes = madeWith.isEmpty() ? adopter(delivery) : null;
+        return classes == null ? madeWith : classes.program();
     }
 
     private String programOf(Delivery vat) {

@@ -76,7 +76,8 @@ record Relisting(
                 fetches.add(hosts.at(heir).subscribe(program.key(), hosts.ownKernel()));
             }
         }
-        if (hosts.adopter() instanceof AdoptedClasses adopter) {
+        AdoptedClasses adopter = hosts.adopter();
+        if (adopter != null) {
             // An heir may be newer than the adoption.
             heirs.stream()
                     .filter(heir -> heir >= 0)

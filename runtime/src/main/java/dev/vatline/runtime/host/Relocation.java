@@ -64,7 +64,8 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         if (!isEvicted) {
             check(move, vat, source, target);
         }
-        Promise<Void> prepared = vat.program().isEmpty() && hosts.adopter() instanceof AdoptedClasses adopter
+        AdoptedClasses adopter = vat.program().isEmpty() ? hosts.adopter() : null;
+        Promise<Void> prepared = adopter != null
                 ? hosts.at(target).prepareForAdopted(adopter)
                 : hosts.at(target).prepareFor(vat.program());
         Promise<Directory.Entry> result =

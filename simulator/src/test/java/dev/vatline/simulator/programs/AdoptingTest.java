@@ -92,7 +92,9 @@ class AdoptingTest {
     void onlyOneProgramAdopts() {
         start(1);
         List<Promise<ProgramInfo>> rivals = List.of(adopt("shop"), adopt("store"), adopt("mall"));
-        rivals.forEach(client::future);
+        rivals.forEach(rival -> {
+            var _ = client.future(rival);
+        });
         world.settle();
 
         assertThat(rivals)
