@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import java.util.Objects;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteType;
@@ -25,8 +26,8 @@ public final class Declarations {
     /** The problem, after its class and line if the jar has a class that it concerns. */
     public String show(Upgrade.Problem problem) {
         String path = problem.near();
-        while (!byPath.containsKey(path) && schema.parts().get(path) instanceof Part part) {
-            path = part.parent();
+        while (!byPath.containsKey(path) && schema.parts().containsKey(path)) {
+            path = Objects.requireNonNull(schema.parts().get(path)).parent();
         }
         Supplier<String> place = byPath.get(path);
         return place == null ? problem.text() : place.get() + ": " + problem.text();
