@@ -10,10 +10,11 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The sample of docs/programs.md, word for word. */
+/** The samples of docs/programs.md, word for word. */
 class UpgradeSamplesTest {
     interface Account extends Remote {
         Promise<Balance> limitTo(Balance next);
@@ -42,6 +43,39 @@ class UpgradeSamplesTest {
         public Promise<Balance> limitTo(Balance next) {
             ceiling = next;
             return Promise.of(ceiling);
+        }
+    }
+
+    interface Netted extends Remote {
+        Promise<Long> runs();
+    }
+
+    interface Netting {
+        void net();
+    }
+
+    public static final class Books extends Durable<Netting> implements Netted, Netting {
+        private long runs;
+
+        public Books() {
+            after(Duration.ofDays(1)).net();
+        }
+
+        record Nothing() {}
+
+        @Migration(from = 1)
+        void startNetting(Nothing old) {
+            after(Duration.ofDays(1)).net();
+        }
+
+        @Override
+        public void net() {
+            runs++;
+        }
+
+        @Override
+        public Promise<Long> runs() {
+            return Promise.of(runs);
         }
     }
 

@@ -1,12 +1,11 @@
 package dev.vatline.runtime.program;
 
-import java.util.Objects;
-import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteType;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
