@@ -4,7 +4,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Space;
 import org.jspecify.annotations.Nullable;
 
-/** Visits each row whose key starts with a prefix, in order. A row that it adds later in that range is visited too. */
+/** Visits each row whose key starts with a prefix, in order. */
 abstract class RowMigration implements Migration {
 
     private final byte[] prefix;
@@ -17,7 +17,7 @@ abstract class RowMigration implements Migration {
         this.prefix = prefix;
     }
 
-    /** May read and write any few rows. */
+    /** May read and write any few rows, but none that the walk has yet to reach. So new keys belong in a new space. */
     abstract void migrate(StoredGroup group, Rows.Row row);
 
     @Override

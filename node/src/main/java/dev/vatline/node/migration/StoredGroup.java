@@ -29,6 +29,7 @@ public final class StoredGroup {
     private final Settings settings;
     private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
     private @Nullable Store store;
+    private @Nullable PrefixWalk walk;
     private long readRows;
     private long readBytes;
 
@@ -77,7 +78,7 @@ public final class StoredGroup {
         return all(new byte[] {space.code()});
     }
 
-    /** The rows whose keys start with a prefix, read one at a time. */
+    /** The rows whose keys start with a prefix. */
     Stream<Rows.Row> all(byte[] prefix) {
         return Stream.iterate(
                         Optional.ofNullable(next(prefix, Migration.start())),
@@ -86,13 +87,18 @@ public final class StoredGroup {
                 .flatMap(Optional::stream);
     }
 
-    /** The first row with a prefix that comes after a key, or after none if that is empty. */
+    /**
+     * The first row with a prefix that comes after a key, or after none if that is empty. A walk reads ahead, so it may miss its own
+     * changes to rows that it has yet to reach.
+     */
     Rows.@Nullable Row next(byte[] prefix, byte[] after) {
-        byte[] from = after.length == 0 ? prefix : Arrays.copyOf(after, after.length + 1);
-        List<Rows.Row> found = rows.scan(from, endOf(prefix), 1, false);
+        if (walk == null || !walk.isAt(prefix, after)) {
+            walk = new PrefixWalk(rows, prefix, after);
+        }
+        Rows.Row row = walk.next();
         readRows++;
-        found.forEach(row -> readBytes += row.key().length + row.value().length);
-        return found.isEmpty() ? null : found.getFirst();
+        readBytes += row == null ? 0 : row.key().length + row.value().length;
+        return row;
     }
 
     /** Whether this step has visited or changed as much as one should. */
@@ -106,12 +112,9 @@ public final class StoredGroup {
         }
         store = null;
         tables.clear();
+        walk = null;
         readRows = 0;
         readBytes = 0;
     }
 
-    private static byte[] endOf(byte[] prefix) {
-        byte[] end = prefix.clone();
-        return ++end[end.length - 1] == 0 ? endOf(Arrays.copyOf(prefix, prefix.length - 1)) : end;
-    }
 }
