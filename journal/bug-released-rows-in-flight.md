@@ -11,7 +11,7 @@ frames' new forms have new tags, and the row's new part may be absent. A kernel'
 
 **Cost.** None.
 
-**Tests.** `SavedInFlightTest`, on folders that cedfcb98 wrote with that test's `leaveWork`, and `FormerFramesTest`.
+**Tests.** `SavedInFlightTest`, on folders that cedfcb98 wrote with that test's `leaveWork`, and `MigrationsTest`.
 
 **A wider trial.** cedfcb98 was stopped at a random step of 600 seeded runs of moves, large messages, pipelined calls, timers, new vats and an upgrade, a quarter of them with a cut link. This build finished
 each, with every call run once and in order. The stops were clean, and the trial is not kept, since it needs both builds.

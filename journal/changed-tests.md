@@ -475,3 +475,14 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | Random runs with `spread` | Half now run ahead, and all gathered ones | Both settings are covered |
 | The end of a random run that abandons | It [frees nothing first](abandoning.md#what-a-finished-command-may-leave) | Stricter |
 | `EvacuationTest` | It asserts which two kernels relay the call. The old setting did make both. A second, with an object that no move publishes, is added | Stricter |
+
+## Changes that came with migrations
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FormerFramesTest`, and `FormatsTest`'s cut with no version | Moved to `MigrationsTest`, which takes the same bytes through a kernel's gate | Stricter |
+| `CapsTest`'s rows of an earlier build | `MigrationsTest` checks the search's verdict on the same numbers of rows. `CapsTest` keeps what each verdict does | No call is refused during a search now |
+| `SavedSizesTest`'s count of rows while they change | `MigrationsTest` resumes an unfinished count, and the saved folders' counters are compared with their rows | Rows no longer change while they are counted |
+| `RunsTest` | Renamed `CheckpointMigrationTest` | The same |
+| `MembershipTest`'s kernels that commit nothing | They are stopped by a later release's rows, and not by an old note of lost history | The same |
+| `MovesTest`'s old copy that was caught out | It has no such note. `RefusedFolderTest` demands that a folder with one is refused | That state is gone |

@@ -4,12 +4,12 @@
 [disk faults](disk-faults.md), [resident rows](resident-rows.md), [packed pages](packed-pages.md) and [backup](backup.md).
 
 Installing a snapshot starts a new generation of segments and checkpoint. The highest generation that has a segment is the current one.
-Format 1 of logs and checkpoints has no patches or resident rows. Format 2 of checkpoints has resident rows in runs, which `Runs` describes and converts.
-Format 2 of segments is laid out as format 3, and is never given more entries.
+Format 1 of logs and checkpoints has no patches or resident rows. Format 2 of checkpoints has resident rows in runs, which `CheckpointMigration` describes and converts.
+Formats 2 and 3 of segments are laid out as format 4, and are never given more entries.
 
 Numbers below are unsigned, seven bits a byte, low bits first. Bytes and lists follow their length. Checksums are CRC-32C.
 
-## Log segment, format 3
+## Log segment, format 4
 
 A segment is a series of frames, then perhaps zeros or what its file held before. A frame is written only after the one before it is synced, so a bad
 frame with an intact frame header anywhere after it is damage, and not a torn write.
@@ -28,10 +28,10 @@ frame with an intact frame header anywhere after it is damage, and not a torn wr
 A receipt (the file `synced`) is a segment's generation and number and where its synced frames end (8 bytes each, big-endian), then their checksum. A log
 needs none, and a damaged one is ignored. The empty file `no-term` is there only until the log has its first term.
 
-## Checkpoint, format 3
+## Checkpoint, format 4
 
 The row with the empty key holds the format, the index and term of the last entry included, the members, a bit for each key space with
-rows that are not resident, the number of **pages**, and the bounds of any runs that are still to be converted. A page holds up to 512 resident rows, under the byte 255 and its first key. Rows of one
+rows that are not resident, and the number of **pages**. A page holds up to 512 resident rows, under the byte 255 and its first key. Rows of one
 length keep only the bits in which they differ; `RowPage` has the layout. All other rows are the kernel's, as they are.
 
 ## Small files, format 1

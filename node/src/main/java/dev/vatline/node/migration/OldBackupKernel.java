@@ -38,7 +38,7 @@ public final class OldBackupKernel implements AutoCloseable {
         rows.flushAbove(MEMORY_BYTES);
     }
 
-    /** @throws CannotMigrateException if the kernel or its cluster's charter has an obstacle */
+    /** Throws a {@link CannotMigrateException} if the kernel or its cluster's charter has one. */
     public void requireNoObstacle() {
         List<String> obstacles = new ArrayList<>(Migrations.obstaclesIn(group.charter()));
         obstacles.addAll(GroupMigrator.obstaclesIn(group));

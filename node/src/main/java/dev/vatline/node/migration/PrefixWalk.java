@@ -1,11 +1,11 @@
 package dev.vatline.node.migration;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.Objects;
 import dev.vatline.base.Rows;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows under a prefix in pages that grow, since starting a scan on disk costs as much as many rows. */
 final class PrefixWalk {

@@ -8,9 +8,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.node.charter.Charter;
-import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -116,5 +114,4 @@ public final class StoredGroup {
         readRows = 0;
         readBytes = 0;
     }
-
 }
