@@ -428,6 +428,7 @@ Each was read by a model that did not write it.
 - `SparesTest`, and the four cases of `ForgottenPastTest` on spares that cannot be written, went with the spares. Its four other cases in which every folder is lost are now in `InitTest`, and wipe whole machines.
   The map is there made again from other nodes' copies, since no spare is left to make it from.
 - `ForgottenPastTest.aFolderThatMissedAFalseFoundingIsSetAside` asks for its false founding, and `OperationsIT` runs `init`.
+- `FailoverTest.statusDoesNotSayThatAReplicaWithNoDataHasRestarted` has a fourth node that keeps its data, since `status` now says only one thing of a cluster with none.
 - Two cases of `ForgottenPastTest` were expected to fail, and asked for what no system can do once every copy of a commit is gone. Three now assert [the stated behaviour](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost).
 
 ## Changes that came with holding keyed requests in the client
@@ -486,3 +487,7 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | `RunsTest` | Renamed `CheckpointMigrationTest` | The same |
 | `MembershipTest`'s kernels that commit nothing | They are stopped by a later release's rows, and not by an old note of lost history | The same |
 | `MovesTest`'s old copy that was caught out | It has no such note. `RefusedFolderTest` demands that a folder with one is refused | That state is gone |
+## One clock is not enough
+
+`ClocksTest.aSingleReplicaThatFindsNoPeerStartsByItsOwnClock` demanded what fired timers early, and now demands the wait. `aSingleReplicaThatStartsByAWrongClockKeepsItsKeysAndSessions` now needs most clocks to be wrong for such a start, and checks the same.
+In `MovesTest.anOldCopyThatHasRunAheadIsReplacedAndNotExtended`, the copy that is cut off can no longer serve. The test waits for it to lead instead, and checks that its term is ahead.

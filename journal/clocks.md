@@ -48,7 +48,7 @@ of the wall clock.
 - **The same after a blackout** has no such witness. Taking the earlier clock is right if the wrong one is ahead. If it is behind, `now()` is
   silently stale, and keys that are set then expire early. So kernels wait, and `status` says why. It takes three faults at
   once, and setting a clock ends it. With one replica a node at first took the earlier clock. One random run in 20,000 then had a
-  node with a right clock start by its peer's wrong one. It now waits too, and goes by its own clock only if nobody answers.
+  node with a right clock start by its peer's wrong one. It now waits too.
 - **A single node** cannot tell a jump from a laptop that has slept. It believes one that has lasted 30 s.
 
 ## A kernel that is already ahead
@@ -58,10 +58,10 @@ also the millisecond ones that pace links. Running at full speed would leave it 
 48 hours are gone after four days, during which timers take twice as long. What is new is that it is reported. It is a note in `status`
 and not a problem, because an operator can do nothing about it, and a rolling restart that waits for exit code 0 would stall for days.
 
-## Left open
+## Single replicas: the first verdict
 
 A machine whose steady clock stops too, such as a suspended VM, is behind until its next round, which is ten seconds at most. That matters only if it is not replaced as leader.
-And a single replica that starts alone goes by its own clock. Both can fire timers early, and `ClocksTest` shows each. These cures were weighed by argument, and none was built:
+And a single replica that starts alone goes by its own clock. Both can fire timers early, and `ClocksTest` showed each. These cures were weighed by argument, and at first none was built:
 
 | Cure | Why not |
 |---|---|
@@ -82,3 +82,20 @@ No rule can cure either without breaking another promise. In each there are two 
 A cluster of one node has no other clock at all, so there no waiting could tell them apart either. Putting off timers afterwards does not mend the second: the turn has already seen a stale `now()`, and may have
 saved or sent a deadline that it made from that. So a cure makes a single replica need another node for every batch, which is what three replicas already do. Two nodes whose clocks disagree after an outage are in the same position, since
 each history has the other's clock wrong. There they wait, as a third node or an operator can end that.
+
+## Single replicas: one clock is not enough
+
+That verdict put running alone above a right answer. Waiting is better, and most of the harm can be ended for far less than a peer in every batch.
+
+- **No kernel starts by one clock**, unless the cluster has one node. Four kinds of basis for the time became one flag. So that this seldom means waiting, a node asks its own region first, and one that does not know the time asks twice as many nodes
+  in each round, up to 64. Before, the last node of a region asked only the next region.
+- **A link's packet carries its sender's wall clock**, where kernels have one replica. A clock that has jumped ahead makes turns wait for a comparison. Its offset is remembered, so a wrong clock does that only once.
+  This costs six bytes a packet there, and one elsewhere. Comparing at a peer's reconnection was the first plan, but idle connections outlast a sleep.
+- **A new connection of a client or to the web port waits for one peer's answer.** A trial stopped the whole kernel for that. By reading, callers that keep connecting would then starve it, for three seconds each while its peers are down. So only the newcomer waits,
+  and nobody does once the peers are known to be silent.
+
+`Fault.WRONG_CLOCK` used to reset a single replica's wrong clock at each restart. It no longer does. Seven cases of `ClocksTest` failed before these changes.
+The later start of a client moved `SurgeTest`'s one seed past its [chancy bound](bug-window-opens-ahead-of-its-credits.md) of 1,500 queued calls, to 1,609. Of 24 seeds, 6 exceeded that bound before, the worst with 1,823, and 4 after, the worst with 2,511.
+
+**Left open.** A connection can outlast the sleep, as that of a client on the same machine does, or an idle WebSocket. Its calls see the stale time until the next round. Only asking a peer for each call would show that, which adds a round trip between regions
+where a region has one node. And a machine that wakes with no peer in reach sees just what one that is cut off sees, and that one must go on.

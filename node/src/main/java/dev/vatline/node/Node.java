@@ -119,6 +119,7 @@ public final class Node implements Acceptor {
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,
+                clocks,
                 adminHandler::takeFromClient);
     }
 
@@ -274,6 +275,11 @@ public final class Node implements Acceptor {
         self.requireRegion(region, otherwise);
     }
 
+    /** Runs {@code then} when a new connection to the web port may be served. It is for the first loop. */
+    void admit(Runnable then) {
+        clocks.admit(firstLoop, then);
+    }
+
     private void timeBecameKnown() {
         shards.tell(shard -> shard.replicas.all().forEach(ReplicaHost::timeBecameKnown));
     }
@@ -399,7 +405,7 @@ public final class Node implements Acceptor {
 
         @Override
         public boolean knowsTime() {
-            return time.isGoodFor(self.charter().layout().replicas());
+            return time.isAgreed();
         }
 
         @Override

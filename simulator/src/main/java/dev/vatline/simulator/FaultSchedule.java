@@ -239,12 +239,11 @@ public final class FaultSchedule {
         }
     }
 
-    /** A kernel with one replica may start by its own machine's clock, so there the error ends with the process. */
     private void missetClock(SimulatedNode node) {
         SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
         misclocked = culprit;
         Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);
-        during(() -> culprit.setClockError(error, isReplicated), () -> culprit.setClockError(Duration.ZERO));
+        during(() -> culprit.setClockError(error), () -> culprit.setClockError(Duration.ZERO));
         if (random.nextBoolean()) {
             during(node::crash, node::restart);
         }

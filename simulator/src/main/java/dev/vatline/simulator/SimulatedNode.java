@@ -25,7 +25,6 @@ public final class SimulatedNode {
     private SimulatedProcess process;
     private @Nullable Node node;
     private long clockErrorMillis;
-    private boolean isClockErrorLasting;
     private @Nullable ClusterMap lastMap;
 
     SimulatedNode(Host host, NodeStarter starter, Trace trace) {
@@ -99,7 +98,6 @@ public final class SimulatedNode {
             note("restarts");
             host.powerOn();
             process = starter.newProcess(disk);
-            clockErrorMillis = isClockErrorLasting ? clockErrorMillis : 0;
             process.jumpWall(clockErrorMillis);
             boot();
         }
@@ -120,12 +118,6 @@ public final class SimulatedNode {
 
     /** Makes its wall clock jump to being this far ahead, or behind if negative. */
     public void setClockError(Duration error) {
-        setClockError(error, true);
-    }
-
-    /** @param isLasting whether the error outlasts a restart */
-    void setClockError(Duration error, boolean isLasting) {
-        isClockErrorLasting = isLasting;
         if (error.toMillis() != clockErrorMillis) {
             note("has a clock that is off by " + error.toMillis() + " ms");
             process.jumpWall(error.toMillis() - clockErrorMillis);

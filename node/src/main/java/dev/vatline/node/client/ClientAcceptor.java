@@ -6,6 +6,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
@@ -35,16 +36,23 @@ public final class ClientAcceptor implements Acceptor {
     private final List<LoopClients> loops;
     private final Capacity capacity;
     private final TokenCheck tokens;
+    private final ClockComparison clocks;
     private final Operators operators;
     private final AtomicInteger connected = new AtomicInteger();
     private final Map<String, Integer> spareByToken = new ConcurrentHashMap<>();
 
     public ClientAcceptor(
-            Self self, List<LoopClients> loops, Capacity capacity, TokenCheck tokens, Operators operators) {
+            Self self,
+            List<LoopClients> loops,
+            Capacity capacity,
+            TokenCheck tokens,
+            ClockComparison clocks,
+            Operators operators) {
         this.self = self;
         this.loops = loops;
         this.capacity = capacity;
         this.tokens = tokens;
+        this.clocks = clocks;
         this.operators = operators;
     }
 
@@ -69,6 +77,10 @@ public final class ClientAcceptor implements Acceptor {
         connection.moveTo(
                 first.loop, new ClientPort(this, self, first, connection, token, isSpare).welcome(mapVersion));
         connection.admit();
+    }
+
+    ClockComparison clocks() {
+        return clocks;
     }
 
     FromNode.Pong pong() {

@@ -234,6 +234,17 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         }
     }
 
+    private void join(ReplicaHost host) {
+        if (stage instanceof Waiting) {
+            host.attach(this);
+            home.loop.schedule(ELECTION_NANOS, () -> {
+                if (stage instanceof Waiting) {
+                    redirect(ClusterMap.NOBODY);
+                }
+            });
+        }
+    }
+
     private void attach(int kernel) {
         if (isSpare) {
             refuse(Cause.UNAVAILABLE, acceptor.fullness());
@@ -255,12 +266,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                 redirect(ClusterMap.NOBODY);
             } else if (stage instanceof Waiting) {
                 owner.ports.add(this);
-                host.attach(this);
-                owner.loop.schedule(ELECTION_NANOS, () -> {
-                    if (stage instanceof Waiting) {
-                        redirect(ClusterMap.NOBODY);
-                    }
-                });
+                acceptor.clocks().admit(owner.loop, () -> join(host));
             }
         });
         connection.moveTo(owner.loop, this);

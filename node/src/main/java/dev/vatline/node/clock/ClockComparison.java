@@ -1,7 +1,6 @@
 package dev.vatline.node.clock;
 
 import dev.vatline.node.charter.Self;
-import dev.vatline.node.clock.ClusterTime.Basis;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +34,10 @@ public final class ClockComparison {
     private static final long URGENT_MILLIS = 200;
 
     /** With this many, one wrong clock is outvoted. */
-    private static final int LEAST_CLOCKS = 3;
+    private static final int LEAST_PEERS = 2;
+
+    /** A node that does not know the time asks twice as many in each round, up to this. */
+    private static final int MOST_PEERS = 64;
 
     /** The only node of a cluster has nobody to ask, and believes a jump that has lasted this long, or as long as it is. */
     private static final long LONE_JUMP_MILLIS = 30_000;
@@ -60,12 +61,15 @@ public final class ClockComparison {
     private final Channels channels;
     private final ClusterTime time;
     private final Runnable whenKnown;
+    private final SleepCheck sleepCheck;
+    private Set<Integer> peers = Set.of();
     private @Nullable Round round;
     private long nextRoundMillis = Long.MIN_VALUE;
     private long ownMillis;
     private long jumpedMillis;
     private long askedMillis;
     private boolean isOwnWrong;
+    private boolean hasWarned;
     private boolean isStopped;
 
     /** It runs {@code whenKnown} when kernels that were waiting for the time may be able to start. */
@@ -75,6 +79,8 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
+        sleepCheck = new SleepCheck(loop, () -> peers.forEach(this::ask));
+        time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
         time.setChecker(sinceMillis -> loop.execute(() -> check(sinceMillis)));
@@ -88,6 +94,21 @@ public final class ClockComparison {
         isStopped = true;
     }
 
+    /** Runs {@code then} on the calling loop, once a sleep that this machine has not noticed would have shown. Any loop may ask. */
+    public void admit(Loop caller, Runnable then) {
+        if (time.replicas() > 1) {
+            then.run();
+            return;
+        }
+        loop.execute(() -> {
+            if (peers.isEmpty()) {
+                caller.execute(then);
+            } else {
+                sleepCheck.hold(() -> caller.execute(then));
+            }
+        });
+    }
+
     public void received(Sender sender, PeerMessage.OfClocks message) {
         switch (message) {
             case PeerMessage.AskTime(long askedMillis) -> {
@@ -98,7 +119,11 @@ public final class ClockComparison {
                     askAgain(sender.node());
                 }
             }
-            case PeerMessage.TellTime answer -> count(sender.node(), answer);
+            case PeerMessage.TellTime answer -> {
+                count(sender.node(), answer);
+                time.heard(loop, sender.node(), answer.wallMillis());
+                sleepCheck.answered(answer.askedMillis());
+            }
         }
     }
 
@@ -131,7 +156,6 @@ public final class ClockComparison {
 
     /** Ends and begins rounds as they fall due, and returns whether it began one. */
     private boolean advance() {
-        time.setReplicas(self.charter().layout().replicas());
         long nowMillis = loop.elapsedMillis();
         long lastOwnMillis = ownMillis;
         ownMillis = ClusterTime.wallOffsetMillis(loop);
@@ -161,38 +185,26 @@ public final class ClockComparison {
 
     private void begin(long nowMillis) {
         nextRoundMillis = nowMillis + PERIOD_MILLIS;
-        Set<Integer> peers = peers();
+        peers = ClockPeers.of(
+                self.id(),
+                self.charter(),
+                time.isAgreed() ? LEAST_PEERS : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
         round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
         long doubtMillis = Math.min(LONE_JUMP_MILLIS, Math.abs(ownMillis - time.offsetMillis()));
         if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= doubtMillis)) {
-            set(ownMillis, Basis.AGREED);
+            set(ownMillis);
             time.checked(nowMillis, ownMillis);
         }
     }
 
-    /** Those that share a group with this node, and if they are too few, the next in the map. */
-    private Set<Integer> peers() {
-        Set<Integer> nodes = new TreeSet<>(Set.of(self.id()));
-        self.charter().seats().stream()
-                .map(ClusterMap.Seat::holders)
-                .filter(holders -> holders.contains(self.id()))
-                .forEach(nodes::addAll);
-        List<ClusterMap.Member> members = self.map().nodes();
-        nodes.removeIf(node -> members.get(node).standing() == ClusterMap.Standing.REMOVED);
-        for (int step = 1; step < members.size() && nodes.size() < LEAST_CLOCKS; step++) {
-            ClusterMap.Member next = members.get((self.id() + step) % members.size());
-            if (next.standing() != ClusterMap.Standing.REMOVED) {
-                nodes.add(next.id());
-            }
-        }
-        nodes.remove(self.id());
-        return nodes;
-    }
-
     private void askAgain(int peer) {
         if (round != null && round.peers.contains(peer) && !round.answers.containsKey(peer)) {
-            channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis()), true);
+            ask(peer);
         }
+    }
+
+    private void ask(int peer) {
+        channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis()), true);
     }
 
     private void count(int peer, PeerMessage.TellTime answer) {
@@ -212,7 +224,7 @@ public final class ClockComparison {
             ClockReading agreed = ClockReading.of(answer.agreedMillis(), answer.askedMillis(), nowMillis);
             open.agreedTimes.put(peer, agreed);
             if (!time.isAgreed()) {
-                set(agreed.choose(ownMillis), Basis.AGREED);
+                set(agreed.choose(ownMillis));
             }
         }
         if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(open, peer)) {
@@ -238,7 +250,7 @@ public final class ClockComparison {
         boolean mayHaveSlept = isUndecided && ended.answers.keySet().stream().noneMatch(peer -> bearsOut(ended, peer));
         for (ClockReading agreed : ended.agreedTimes.values()) {
             if (mayHaveSlept && !isNotAhead(agreed)) {
-                set(agreed.choose(ownMillis), Basis.AGREED);
+                set(agreed.choose(ownMillis));
             }
         }
     }
@@ -250,15 +262,18 @@ public final class ClockComparison {
         Optional<ClockMajority> majority = ClockMajority.among(readings, quorum);
         if (majority.isPresent()) {
             follow(majority.get());
-        } else if (!time.isAgreed() && readings.size() >= LEAST_CLOCKS) {
+        } else if (!time.isAgreed() && readings.size() > LEAST_PEERS) {
             // No clock is well set. A start needs some time, and the middle one is not at any single clock's mercy.
             follow(new ClockMajority(readings, quorum));
-        } else if (time.basis() == Basis.UNCHECKED) {
+        } else if (!time.isAgreed() && !hasWarned) {
             List<String> others = ended.peers.stream()
                     .map(peer -> self.nameOf(peer) + " " + show(ended.answers.get(peer)))
                     .toList();
-            LOG.warn("No other clock agrees with this machine's: {}", String.join(", ", others));
-            set(time.offsetMillis(), ended.answers.isEmpty() ? Basis.ALONE : Basis.DISPUTED);
+            LOG.warn("No other clock agrees with this machine's, so its kernels wait: {}", String.join(", ", others));
+            hasWarned = true;
+        }
+        if (ended.answers.isEmpty()) {
+            sleepCheck.nobodyAnswers();
         }
         catchUpIf(majority.isEmpty(), ended);
         time.checked(ended.askedMillis, ended.ownMillis);
@@ -266,18 +281,18 @@ public final class ClockComparison {
 
     private void follow(ClockMajority majority) {
         if (!time.isAgreed() || majority.refutes(time.offsetMillis())) {
-            set(majority.reached().choose(ownMillis), Basis.AGREED);
+            set(majority.reached().choose(ownMillis));
         }
     }
 
-    private void set(long offsetMillis, Basis basis) {
-        Basis before = time.basis();
+    private void set(long offsetMillis) {
+        boolean wasAgreed = time.isAgreed();
         long jumpMillis = offsetMillis - time.offsetMillis();
-        if (before != Basis.UNCHECKED && Math.abs(jumpMillis) > ClusterTime.TOLERANCE_MILLIS) {
+        if (wasAgreed && Math.abs(jumpMillis) > ClusterTime.TOLERANCE_MILLIS) {
             LOG.warn("Following most clocks, which have moved {}", ClusterTime.showError(jumpMillis));
         }
-        time.set(offsetMillis, basis);
-        if (basis != before) {
+        time.set(offsetMillis);
+        if (!wasAgreed) {
             whenKnown.run();
         }
     }

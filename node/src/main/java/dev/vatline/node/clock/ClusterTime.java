@@ -3,6 +3,8 @@ package dev.vatline.node.clock;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /** What time it is, as far as this node knows. {@link ClockComparison} sets it, and any loop may read it. */
@@ -10,19 +12,14 @@ public final class ClusterTime {
     /** Clocks that differ by no more than this agree. */
     public static final long TOLERANCE_MILLIS = 1_000;
 
-    /** What the time rests on. */
-    enum Basis {
-        /** Only this machine's clock. */
-        UNCHECKED,
-        /** The same, after no other node answered. */
-        ALONE,
-        /** The same, after the only other clock that answered disagreed. Either may be the wrong one. */
-        DISPUTED,
-        AGREED
-    }
-
     private volatile long offsetMillis;
-    private volatile Basis basis = Basis.UNCHECKED;
+    private volatile boolean isAgreed;
+
+    /** The offsets of the other nodes' clocks that are ahead of the time, so that a wrong one raises a doubt only once. */
+    private final Map<Integer, Long> clocksAhead = new ConcurrentHashMap<>();
+
+    /** When another node's clock last suggested that this machine had slept. */
+    private volatile long doubtedMillis = Long.MIN_VALUE;
 
     /** The last comparison of clocks that has ended. */
     private volatile Check check;
@@ -42,18 +39,33 @@ public final class ClusterTime {
     }
 
     /**
-     * Whether clocks have been compared since a moment in elapsed time, and since this machine's last jumped ahead, as it does
+     * Whether clocks have been compared since a moment in elapsed time, and since any clock last jumped ahead, as it does
      * after a sleep. If not, the time may be far behind, and this has them compared.
      */
     public boolean isChecked(Loop loop, long sinceMillis) {
         Check last = check;
         long ownMillis = wallOffsetMillis(loop);
         boolean hasJumped = ownMillis - Math.max(last.ownMillis, offsetMillis) > TOLERANCE_MILLIS;
-        if (hasJumped || last.sinceMillis < sinceMillis) {
-            checker.accept(sinceMillis);
+        long neededMillis = Math.max(sinceMillis, doubtedMillis);
+        if (hasJumped || last.sinceMillis < neededMillis) {
+            checker.accept(neededMillis);
             return false;
         }
         return true;
+    }
+
+    /** Takes what another node's wall clock read a moment ago. If that has jumped ahead, single replicas wait for a comparison. */
+    public void heard(Loop loop, int node, long wallMillis) {
+        if (replicas > 1) {
+            return;
+        }
+        long theirMillis = wallMillis - loop.elapsedMillis();
+        if (theirMillis - offsetMillis <= TOLERANCE_MILLIS) {
+            clocksAhead.remove(node);
+        } else if (theirMillis - clocksAhead.getOrDefault(node, offsetMillis) > TOLERANCE_MILLIS) {
+            doubtedMillis = loop.elapsedMillis();
+            clocksAhead.put(node, theirMillis);
+        }
     }
 
     /** Since the epoch. It steps, either way, only when a majority of clocks say so. */
@@ -68,12 +80,7 @@ public final class ClusterTime {
 
     /** Whether a majority of clocks have agreed on it since this node started. */
     public boolean isAgreed() {
-        return basis == Basis.AGREED;
-    }
-
-    /** Whether a kernel may start. One with a single replica is meant to run while other nodes are down. */
-    public boolean isGoodFor(int replicas) {
-        return isAgreed() || (basis == Basis.ALONE && replicas == 1);
+        return isAgreed;
     }
 
     /** Such as "48h ahead" or "1m30s behind". */
@@ -90,10 +97,6 @@ public final class ClusterTime {
     /** It changes whenever the time steps. */
     public long offsetMillis() {
         return offsetMillis;
-    }
-
-    Basis basis() {
-        return basis;
     }
 
     /** Any loop may call {@code newChecker}, with the moment that a check must not begin before. */
@@ -115,8 +118,8 @@ public final class ClusterTime {
         check = new Check(sinceMillis, ownMillis);
     }
 
-    void set(long newOffsetMillis, Basis newBasis) {
+    void set(long newOffsetMillis) {
         offsetMillis = newOffsetMillis;
-        basis = newBasis;
+        isAgreed = true;
     }
 }

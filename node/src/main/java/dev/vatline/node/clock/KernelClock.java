@@ -13,7 +13,7 @@ public final class KernelClock {
 
     private long offsetMillis;
 
-    /** A single replica may start by its own machine's clock, as may the leader before it have done. */
+    /** A cluster's only node starts by its own clock, as may the leader before it have done. */
     private boolean doubtsOutage;
 
     public KernelClock(ClusterTime time, Loop loop) {
@@ -31,6 +31,11 @@ public final class KernelClock {
     /** While it is not, turns must wait: a deadline that one set could pass as soon as the time was corrected. */
     public boolean isChecked() {
         return time.isChecked(loop, checkSinceMillis);
+    }
+
+    /** See {@link ClusterTime#heard}. */
+    public void heard(int node, long wallMillis) {
+        time.heard(loop, node, wallMillis);
     }
 
     public void tell(Kernel kernel) {

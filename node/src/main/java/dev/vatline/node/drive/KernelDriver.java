@@ -175,6 +175,11 @@ public final class KernelDriver {
         take(packet, isFinal ? _ -> kernel.receive(peer, packet) : _ -> kernel.receiveEarly(peer, packet));
     }
 
+    /** Takes the time at which another node sent a packet, before the packet itself. */
+    public void heardTime(int node, long wallMillis) {
+        clock.heard(node, wallMillis);
+    }
+
     public void routeChanged(int peer) {
         tell(_ -> kernel.routeChanged(peer));
     }

@@ -104,6 +104,7 @@ public final class Copies {
                     sent.serial(),
                     true,
                     sent.stamp(),
+                    sent.sentMillis(),
                     sent.earlyBatch(),
                     sent.causes(),
                     sent.packet());

@@ -136,6 +136,7 @@ final class Escrow {
                 0,
                 false,
                 link.stamp(),
+                link.sentMillis(),
                 link.earlyBatch(),
                 link.causes(),
                 link.packet());

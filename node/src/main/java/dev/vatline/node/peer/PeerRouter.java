@@ -25,6 +25,7 @@ public final class PeerRouter implements Channels.Events {
         void routeChanged(int group);
     }
 
+    private final Loop loop;
     private final Self self;
     private final Options options;
     private final Listener listener;
@@ -47,6 +48,7 @@ public final class PeerRouter implements Channels.Events {
             Options options,
             SplittableRandom random,
             Listener listener) {
+        this.loop = loop;
         this.self = self;
         this.listener = listener;
         this.random = random;
@@ -95,7 +97,9 @@ public final class PeerRouter implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, causes, output.packet());
+        long sentMillis = self.charter().layout().replicas() == 1 ? loop.wallMillis() : 0;
+        LinkPacket packet =
+                new LinkPacket(to, from, term, serial, false, stamp, sentMillis, earlyBatch, causes, output.packet());
         if (routes.send(to, packet, output.awaited())) {
             copies.offer(leader, packet);
         }

@@ -10,6 +10,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -169,14 +171,87 @@ class ClocksTest {
         assertUndisturbed();
     }
 
-    @Test
-    void aSingleReplicaThatFindsNoPeerStartsByItsOwnClock() {
-        start(threeNodes().replicas(1));
+    @ParameterizedTest(name = "{0} starts")
+    @ValueSource(strings = {"east-1", "west-4"})
+    void aSingleReplicaThatFindsNoPeerWaitsForAnyOtherNode(String other) {
+        start(World.plan().regions("east", "west").nodesPerRegion(5).replicas(1));
         outage(HOUR.multipliedBy(2));
         world.node("east-0").restart();
+        world.run(Duration.ofSeconds(20));
+        assertThat(world.node("east-0").drivers()).isEmpty();
+        assertThat(health().problems()).contains("east-0 has found no other clock that agrees with its own");
 
+        world.node(other).restart();
         assertThat(notes()).hasSize(2);
         assertOnTime();
+    }
+
+    @Test
+    void aSingleReplicaRestartsAtOnceInARegionThatIsCutOff() {
+        start(World.plan().nodesPerRegion(4).replicas(1));
+        var _ = world.isolate("east");
+        SimulatedNode last = world.node("east-3");
+        last.crash();
+        last.restart();
+
+        assertThat(world.runUntil(() -> !last.drivers().isEmpty(), Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
+    /** The connection between the two nodes is idle, so it outlasts the sleep. */
+    @Test
+    void aSingleReplicaThatWasSuspendedFindsThatOutFromAnotherKernelsCall() {
+        start(threeNodes().nodesPerRegion(6).replicas(1));
+        client.close();
+        client = world.clientProcess("far", "east", options -> options.onKernel(3))
+                .client();
+        desk = client.await(client.lookup("desk", Desk.class));
+        suspendTheFirstNode();
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
+    @Test
+    void aSingleReplicaThatWasSuspendedFindsThatOutBeforeItTakesANewClient() {
+        start(threeNodes().replicas(1));
+        String name = Stream.iterate("d", each -> each + "d")
+                .filter(each -> Shards.numberOf(each, world) == 0)
+                .findFirst()
+                .orElseThrow();
+        client.await(client.create(name, Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        client.close();
+        suspendTheFirstNode();
+        client = world.clientProcess("late", "east", options -> options.onKernel(0))
+                .client();
+        desk = client.lookup(name, Desk.class);
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
+    @Test
+    void newClientsDoNotWaitForPeersThatAreKnownToBeDown() {
+        start(threeNodes().replicas(1));
+        world.node("east-1").losePower();
+        world.node("east-2").losePower();
+        world.run(Duration.ofSeconds(15));
+        long startNanos = world.nowNanos();
+        for (int i = 0; i < 10; i++) {
+            world.network().reset(world.hosts().getLast(), world.node("east-0").host());
+            assertUndisturbed();
+        }
+
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    @ExpectedToFail("only a round trip to another node for every call could show that")
+    void aCallOnAConnectionThatOutlastedASuspensionSeesTheTrueTime() {
+        start(threeNodes().replicas(1));
+        world.run(Duration.ofSeconds(11));
+        // The client sleeps on the same machine, so for both no time passes.
+        world.nodes().stream().skip(1).forEach(node -> node.setClockError(TWO_DAYS));
+
+        assertLastsItsTime(TWO_DAYS);
     }
 
     @Test
@@ -237,8 +312,10 @@ class ClocksTest {
         world.settle();
         long sessions = world.census().sessions();
         outage(days > 0 ? Duration.ofMinutes(1) : TWO_DAYS);
-        world.node("east-0").setClockError(Duration.ofDays(days));
-        world.node("east-0").restart();
+        for (SimulatedNode node : world.nodes().subList(0, nodes / 2 + 1)) {
+            node.setClockError(Duration.ofDays(days));
+            node.restart();
+        }
         client.await(client.once("invoice-2", () -> noter.note("paid again")));
         world.heal();
         world.run(Duration.ofSeconds(45));
@@ -269,27 +346,22 @@ class ClocksTest {
     }
 
     @Test
-    @ExpectedToFail("a node that hears no other cannot tell a wrong clock from a long outage")
     void aSingleReplicaThatStartsAloneByAFastClockFiresNoTimerEarly() {
         start(threeNodes().replicas(1));
         outage(Duration.ofMinutes(1));
         world.node("east-0").setClockError(TWO_DAYS);
         world.node("east-0").restart();
         world.run(Duration.ofSeconds(10));
+        world.node("east-1").restart();
+        world.node("east-2").restart();
 
         assertThat(notes()).containsExactly("paid");
     }
 
     @Test
-    @ExpectedToFail("a single replica is not deposed, so nothing has it compare clocks before its next round")
     void aSingleReplicaThatWasSuspendedWithBothItsClocksFiresNoTimerEarly() {
         start(threeNodes().replicas(1));
-        world.run(Duration.ofSeconds(11));
-        world.node("east-0").pause();
-        world.node("east-1").setClockError(TWO_DAYS);
-        world.node("east-2").setClockError(TWO_DAYS);
-        world.run(Duration.ofSeconds(2));
-        world.node("east-0").resume();
+        suspendTheFirstNode();
         desk.remind("tomorrow", Duration.ofDays(1));
         world.run(Duration.ofSeconds(45));
 
@@ -331,6 +403,15 @@ class ClocksTest {
                 client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
         desk.remind("an hour", HOUR);
         client.await(pay());
+    }
+
+    /** Both its clocks stand still for two days, just after it has compared them. */
+    private void suspendTheFirstNode() {
+        world.run(Duration.ofSeconds(11));
+        world.node("east-0").pause();
+        world.nodes().stream().skip(1).forEach(node -> node.setClockError(TWO_DAYS));
+        world.run(Duration.ofSeconds(2));
+        world.node("east-0").resume();
     }
 
     private Promise<Void> pay() {

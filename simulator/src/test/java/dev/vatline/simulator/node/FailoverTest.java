@@ -139,15 +139,15 @@ class FailoverTest {
 
     @Test
     void statusDoesNotSayThatAReplicaWithNoDataHasRestarted() {
-        World world = World.plan().regions("east").start();
-        world.nodes().forEach(SimulatedNode::destroy);
+        World world = World.plan().regions("east").nodesPerRegion(4).start();
+        world.nodes().subList(0, 3).forEach(SimulatedNode::destroy);
         world.node("east-0").restart();
         world.node("east-1").restart();
         world.run(Duration.ofSeconds(1));
 
         assertThat(new Operator(world, "east").health().problems())
                 .anyMatch(problem ->
-                        problem.startsWith("kernel 1 on east-1 has no data yet, and waits to hear from east-2"))
+                        problem.startsWith("kernel 0 on east-1 has no data yet, and waits to hear from east-2"))
                 .noneMatch(problem -> problem.contains("restarted"));
     }
 

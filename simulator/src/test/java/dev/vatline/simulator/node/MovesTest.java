@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -63,8 +65,10 @@ class MovesTest {
         for (int term = 0; term < 5; term++) {
             founder.crash();
             founder.restart();
-            world.runUntil(() -> !founder.drivers().isEmpty());
+            world.runUntil(
+                    () -> !founder.replicas().isEmpty() && replicaOn(founder).role() == Role.LEADER);
         }
+        assertThat(replicaOn(founder).term()).isGreaterThan(replicaOn(guest).term());
         cut.mend();
 
         assertArrivesAt(founder);
@@ -216,5 +220,12 @@ class MovesTest {
 
     private boolean holds(SimulatedNode node) {
         return node.disk().storage().groups().contains(kernel);
+    }
+
+    private ReplicaReport replicaOn(SimulatedNode node) {
+        return node.replicas().stream()
+                .filter(each -> each.group() == kernel)
+                .findFirst()
+                .orElseThrow();
     }
 }
