@@ -39,3 +39,18 @@ a later upgrade could change that initializer, which is the first bug again. The
 
 Two things were missed at first. The class path saved a class's own name even if it had `@SavedAs`, so a later renaming would have parked sleepers, and the row now has both names.
 And adopted vats still asked the directory as nobody's, so `--reach` did not limit them. `AdoptingTest` found that.
+
+## What being deployed costs
+
+The benchmarks now deploy their own jar, without `--trusted`. Four vats had to leave the classes that drive them, and callers lost their static table of Zipf's law. They draw from the same
+law by rejection-inversion, and a test compares all 1,000 ranks with it.
+
+These are µs of processor time for a call, over all nodes, at 0e0f2f48 and at its parent. They ran alternately with seeds 1 to 3, on four cores of a busy machine.
+
+| Command | Class path | Deployed |
+|---|---|---|
+| `bench calls --warm-up 20 --seconds 8` | 30.9, 26.3, 27.9 | 25.3, 28.5, 32.3 |
+| `bench chain --load peak --nodes 3 --scale 5 --warm-up 35 --seconds 12` | 362, 359, 258 | 342, 292, 347 |
+
+The medians differ by +2% and -3%, and runs of one build by up to 40%. So no cost showed, though one of a tenth could hide here. Class-path code was already metered,
+which is [most of what a deployed turn pays](isolation.md#cost).
