@@ -24,6 +24,18 @@ public final class FaultyFuse extends Durable<FuseSteps> implements Fuse, FuseSt
     }
 
     @Override
+    public Promise<Void> writeLater(Promise<Integer> number) {
+        return after(number).writeSettled(number);
+    }
+
+    @Override
+    public Promise<Void> writeSettled(Promise<Integer> number) {
+        written.add(STEP);
+        written.add(number.get());
+        return Promise.done();
+    }
+
+    @Override
     public Promise<List<Integer>> write(int number) {
         written.add(number);
         return Promise.of(written);

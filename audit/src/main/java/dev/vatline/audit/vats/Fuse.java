@@ -12,6 +12,9 @@ public interface Fuse extends Remote {
     /** Saves a step that throws for as long as the promise is unsettled. */
     Promise<Void> arm(Promise<Boolean> repaired);
 
+    /** Saves a step that writes down what should be a number. */
+    Promise<Void> writeLater(Promise<Integer> number);
+
     /** Writes the number down, and returns all that has been written. */
     Promise<List<Integer>> write(int number);
 }

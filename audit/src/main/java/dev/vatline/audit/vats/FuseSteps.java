@@ -4,4 +4,6 @@ import dev.vatline.api.Promise;
 
 interface FuseSteps {
     Promise<Void> test(Promise<Boolean> repaired);
+
+    Promise<Void> writeSettled(Promise<Integer> number);
 }
