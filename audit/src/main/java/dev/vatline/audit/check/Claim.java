@@ -44,7 +44,7 @@ public enum Claim {
     PLACEMENT("a change of placement puts the replicas where it says"),
     MOVE("a moved vat is where it was sent, and its references stay equal"),
     RETIRED_KERNEL("a retired kernel is closed until its region grows, and no vat is listed in it"),
-    PARKED("a parked step holds its object until it is retried or failed"),
+    PARKED("a parked step is kept, and holds its object unless it is parked alone, until it is retried or failed"),
     ABANDON("abandoning frees the lost names, and keeps the others"),
     ABANDON_ORDER("nothing runs that had to follow a lost call"),
     ABANDON_OUTCOME("every call through a lost kernel gets a true outcome"),

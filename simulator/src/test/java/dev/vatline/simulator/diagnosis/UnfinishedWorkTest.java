@@ -1,5 +1,6 @@
 package dev.vatline.simulator.diagnosis;
 
+import dev.vatline.values.References;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -64,6 +65,8 @@ class UnfinishedWorkTest {
 
         Promise<Long> held();
 
+        Promise<Long> echoLater(Promise<Long> number);
+
         void watch(Worker other);
 
         Worker colleague();
@@ -80,6 +83,8 @@ class UnfinishedWorkTest {
     interface WorkerSteps {
         Promise<Object> end(Ending ending);
 
+        Promise<Long> echo(Promise<Long> number);
+
         Promise<Long> settle(long cents, Instant until);
     }
 
@@ -90,6 +95,16 @@ class UnfinishedWorkTest {
         @Override
         public Promise<Object> stepwise(Ending ending) {
             return later().end(ending);
+        }
+
+        @Override
+        public Promise<Long> echoLater(Promise<Long> number) {
+            return after(number).echo(number);
+        }
+
+        @Override
+        public Promise<Long> echo(Promise<Long> number) {
+            return Promise.of(number.get());
         }
 
         @Override
@@ -250,6 +265,17 @@ class UnfinishedWorkTest {
         assertThatThrownBy(world::assertTablesEmpty).hasMessageContaining("parked by IllegalStateException: oops");
         assertThatThrownBy(() -> client.await(worker.held()))
                 .hasMessageContaining("parked by IllegalStateException: oops");
+    }
+
+    @Test
+    void whyNamesAStepThatIsParkedAlone() {
+        Promise<?> result = References.call(worker, "echoLater", List.of(worker));
+        world.run(Duration.ofSeconds(5));
+
+        Explanation why = Why.explain(probe(), Office.name(result));
+
+        assertThat(Office.kinds(why)).endsWith(Wait.Kind.CONTINUATION, Wait.Kind.PARKED);
+        assertThat(Office.text(why)).contains("parked alone", "WrongType", parked().list(1).oldest().getFirst().id());
     }
 
     @Test
