@@ -1,17 +1,16 @@
 package dev.vatline.values;
 
-import java.util.LinkedHashSet;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Promise;
 import dev.vatline.runtime.Bench;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Where reading a message or a result differs from reading saved data. */
@@ -65,7 +64,8 @@ class SentValuesTest {
     void aDeepCopyOrASetInAnotherOrderIsNoChange() {
         Set<String> tags = new LinkedHashSet<>(List.of("ann", "bob", "cy", "dee", "eve", "flo", "gus"));
 
-        assertThat(send(new Uncopied(Optional.of(new byte[] {1}), tags), Copied.class).tags).isEqualTo(tags);
+        assertThat(send(new Uncopied(Optional.of(new byte[] {1}), tags), Copied.class).tags)
+                .isEqualTo(tags);
     }
 
     private <T> T send(Object value, Class<T> type) {

@@ -52,10 +52,18 @@ public final class ParkedTrial {
         Fuse fuse = stage.create(name, Fuse.class, Blueprint.of(FaultyFuse.class), stage.anyKernel(random));
         @SuppressWarnings("unchecked") // A list for a number, as a caller with no types could pass.
         Promise<Void> step = fuse.writeLater((Promise<Integer>) (Promise<?>) fuse.write(0));
-        stage.expect(Claim.PARKED, "the parked turns of " + name, 1, Waiting.poll(500, () -> parked(stage, name), n -> n > 0));
+        stage.expect(
+                Claim.PARKED,
+                "the parked turns of " + name,
+                1,
+                Waiting.poll(500, () -> parked(stage, name), n -> n > 0));
         MoveTrial.move(stage, name, stage.anyKernel(random));
         stage.expect(Claim.PARKED, "what " + name + " wrote meanwhile", List.of(0, 1), stage.await(fuse.write(1)));
-        stage.expect(Claim.PARKED, "the step of " + name, "FailedByOperator", decide(stage, name, "--fail", step).type());
+        stage.expect(
+                Claim.PARKED,
+                "the step of " + name,
+                "FailedByOperator",
+                decide(stage, name, "--fail", step).type());
     }
 
     /** A command can miss a kernel during a fault, or come before the repair. */

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.diagnosis;
 
-import dev.vatline.values.References;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -28,6 +27,7 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Wait;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.simulator.World;
+import dev.vatline.values.References;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -275,7 +275,11 @@ class UnfinishedWorkTest {
         Explanation why = Why.explain(probe(), Office.name(result));
 
         assertThat(Office.kinds(why)).endsWith(Wait.Kind.CONTINUATION, Wait.Kind.PARKED);
-        assertThat(Office.text(why)).contains("parked alone", "WrongType", parked().list(1).oldest().getFirst().id());
+        assertThat(Office.text(why))
+                .contains(
+                        "parked alone",
+                        "WrongType",
+                        parked().list(1).oldest().getFirst().id());
     }
 
     @Test

@@ -4,7 +4,7 @@ package dev.vatline.values.directory;
 public final class ShownNames {
     private ShownNames() {}
 
-    /** @param mark zero for none */
+    /** A mark of zero is left out. */
     public static String withMark(String name, long mark) {
         return mark == 0 ? name : name + "-" + Long.toHexString(mark);
     }
