@@ -32,7 +32,7 @@ The first was tried in the simulator. The next two were rejected on paper.
 I first meant to send the testament after the rollback, as before. With the third rule, two new leaders would then wait for each other. It is now sent at the election. It need name only the
 batches that were never stored, since every other dead batch has one of those among its causes.
 
-Keepers that do not lead no longer hold testaments. A testament is repeated until it is saved.
+Keepers that do not lead no longer hold testaments. A testament is repeated until it is saved. An `override map` that gives up commits can lose one, like any other commit.
 
 ## Why it is off
 

@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import java.util.function.Function;
 import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.order.Repair;
@@ -40,12 +41,16 @@ public final class SimulatedSalvage implements Salvage.Tools {
 
     /** Asks once for the map to abandon a region's kernels, chosen as the command does. That is refused until its nodes have been silent for a while. */
     public AdminReply abandon(String lost) {
+        return abandon(health -> new Amendment.Abandon(health.kernelsLostWith(lost), lost));
+    }
+
+    public AdminReply abandon(Function<Health, Amendment.Abandon> choice) {
         AdminReply status = await(admin.ask(new AdminRequest.Status()));
         if (!(status instanceof AdminReply.Reports reports)) {
             return status;
         }
         return await(admin.ask(
-                new AdminRequest.Amend(new Amendment.Abandon(new Health(reports).kernelsLostWith(lost), lost))));
+                new AdminRequest.Amend(choice.apply(new Health(reports)))));
     }
 
     public Salvage start() {

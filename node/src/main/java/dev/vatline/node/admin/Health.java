@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import java.util.function.Predicate;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -68,19 +69,21 @@ public final class Health {
      * its vote yet, so a kernel with half of its holders there is lost if it has no leader.
      */
     public List<Integer> kernelsLostWith(String region) {
-        List<Integer> surely = map.kernelsLostWith(region);
+        return kernelsLostWith(node -> node.region().equals(region));
+    }
+
+    public List<Integer> kernelsLostWith(Predicate<ClusterMap.Member> isLost) {
+        List<Integer> surely = map.kernelsLostWith(isLost);
         return map.liveKernels().stream()
                 .filter(seat ->
-                        surely.contains(seat.kernel()) || (lead(seat.kernel()) == null && hasHalfIn(seat, region)))
+                        surely.contains(seat.kernel()) || (lead(seat.kernel()) == null && hasLostHalf(seat, isLost)))
                 .map(ClusterMap.Seat::kernel)
                 .toList();
     }
 
-    private boolean hasHalfIn(ClusterMap.Seat seat, String region) {
-        long there = seat.holders().stream()
-                .filter(node -> map.node(node).region().equals(region))
-                .count();
-        return 2 * there >= seat.holders().size();
+    private boolean hasLostHalf(ClusterMap.Seat seat, Predicate<ClusterMap.Member> isLost) {
+        long lost = seat.holders().stream().map(map::node).filter(isLost).count();
+        return 2 * lost >= seat.holders().size();
     }
 
     /** Whether every kernel has a leader that is running it. */

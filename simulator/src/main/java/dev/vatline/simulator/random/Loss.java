@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 
 /** Some nodes that a run loses for good. They are only cut off, so they run on. */
@@ -12,5 +13,5 @@ interface Loss {
     void isolate();
 
     /** What an operator asks of the map. */
-    Amendment.Abandon abandonment();
+    Amendment.Abandon abandonment(Health health);
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import java.util.function.Supplier;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -53,8 +54,8 @@ final class LostNodes {
         lost = others.stream()
                 .limit(setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1)
                 .<Loss>map(region -> setting.losesPairs()
-                        ? new LostPair(world, region.equals("west") ? 1 : 2, dice)
-                        : new LostRegion(world, region, dice, goesOn))
+                        ? new DoomedPair(world, region.equals("west") ? 1 : 2, dice)
+                        : new DoomedRegion(world, region, dice, goesOn))
                 .toList();
     }
 
@@ -157,9 +158,7 @@ final class LostNodes {
             String name = "after-" + loss.name();
             world.startNode(name, SURVIVOR);
             Amendment add = new Amendment.Add(name, SURVIVOR, Host.addressOf(name));
-            for (int attempt = 0; !amend(add); attempt++) {
-                pause(attempt, name + " was never added");
-            }
+            insist(() -> world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add))));
         }
         if (dice.nextBoolean()) {
             world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
@@ -187,9 +186,7 @@ final class LostNodes {
         loss.strike();
         endRepairedSpan(world.now().toEpochMilli());
         firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());
-        for (int attempt = 0; !amend(loss.abandonment()); attempt++) {
-            pause(attempt, "the kernels of " + loss.name() + " were never abandoned");
-        }
+        insist(() -> tools.abandon(loss::abandonment));
         heal(loss);
         for (int attempt = 0;
                 setting.replicas() > 1
@@ -236,7 +233,13 @@ final class LostNodes {
         world.run(Duration.ofMillis(500));
     }
 
-    private boolean amend(Amendment amendment) {
-        return world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(amendment))) instanceof AdminReply.Done;
+    private void insist(Supplier<AdminReply> request) {
+        for (int attempt = 0; ; attempt++) {
+            AdminReply reply = request.get();
+            if (reply instanceof AdminReply.Done) {
+                return;
+            }
+            pause(attempt, "the map never agreed: " + reply);
+        }
     }
 }

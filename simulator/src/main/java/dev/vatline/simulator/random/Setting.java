@@ -166,7 +166,7 @@ public record Setting(
         return new Setting(seed, regions, nodesPerRegion, replicas, vats, clients, faults, more, temperament, false);
     }
 
-    /** Whether it loses {@linkplain LostPair pairs of nodes}, since its kernels would outlive a region. */
+    /** Whether it loses {@linkplain DoomedPair pairs of nodes}, since its kernels would outlive a region. */
     boolean losesPairs() {
         return chores.containsAll(Set.of(Chore.ABANDON, Chore.GATHER));
     }

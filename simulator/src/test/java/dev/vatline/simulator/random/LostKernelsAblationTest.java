@@ -15,6 +15,15 @@ import org.junit.jupiter.api.Test;
 class LostKernelsAblationTest {
     private static final String ORDER = "dev.vatline.kernel.order.";
     private static final int SEEDS = 3000;
+    private static final int SPREAD_SEEDS = 60;
+
+    /** Runs a seed inside a copy of the project. */
+    public static final class SpreadSymptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(Setting.abandoningSpread(seed)).symptom();
+        }
+    }
 
     @Test
     void aCallThatRunsBehindALostOneIsCaught() throws ReflectiveOperationException {
@@ -32,6 +41,17 @@ class LostKernelsAblationTest {
                         .return_());
 
         assertThat(symptoms(renewsAtOnce).anyMatch(it -> it.startsWith("ORDER")))
+                .isTrue();
+    }
+
+    @Test
+    void aLeaderThatDoesNotTellTheMapWhatWasTakenBackIsCaught() throws ReflectiveOperationException {
+        Ablation seesNoFlag = new Ablation("dev.vatline.node.ahead.AheadRows", "isFlagUp", code -> code.iconst_0().ireturn());
+        LongFunction<String> symptom = seesNoFlag.copyOf(SpreadSymptom.class);
+
+        assertThat(LongStream.rangeClosed(1, SPREAD_SEEDS)
+                        .mapToObj(symptom)
+                        .anyMatch(it -> it.contains("took back")))
                 .isTrue();
     }
 

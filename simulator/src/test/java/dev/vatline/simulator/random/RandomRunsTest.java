@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class RandomRunsTest {
     private static final int SEEDS = 300;
     private static final int LOSING_SEEDS = 20;
+    private static final int SPREAD_LOSING_SEEDS = 12;
 
     /** Runs a seed inside a copy of the project. */
     public static final class Symptom implements LongFunction<String> {
@@ -46,6 +47,19 @@ class RandomRunsTest {
                 _ -> {});
         assertThat(tally.examples()).isEmpty();
         assertThat(tally.deliveries()).isGreaterThan(100L * LOSING_SEEDS);
+    }
+
+    @Test
+    void everyPromiseHoldsThroughLossesOfKernelsThatRunAhead() {
+        Tally tally = Tally.of(
+                1,
+                SPREAD_LOSING_SEEDS,
+                Runtime.getRuntime().availableProcessors(),
+                seed -> RandomRun.of(Setting.abandoningSpread(seed)),
+                _ -> {});
+
+        assertThat(tally.examples()).isEmpty();
+        assertThat(tally.deliveries()).isGreaterThan(100L * SPREAD_LOSING_SEEDS);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** The nodes of one rank in the west and the south, which have two of the three replicas of some spread kernels. */
-record LostPair(World world, int rank, SplittableRandom dice) implements Loss {
+record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
     @Override
@@ -67,8 +68,8 @@ record LostPair(World world, int rank, SplittableRandom dice) implements Loss {
     }
 
     @Override
-    public Amendment.Abandon abandonment() {
-        return new Amendment.Abandon(world.map().kernelsLostWith(node -> isDoomed(node.name())), "");
+    public Amendment.Abandon abandonment(Health health) {
+        return new Amendment.Abandon(health.kernelsLostWith(node -> isDoomed(node.name())), "");
     }
 
     private CompletableFuture<Host> nextToSendEarly(Predicate<Host> counts) {

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** A region that has all replicas of its kernels. */
-record LostRegion(World world, String name, SplittableRandom dice, boolean mayFailInward) implements Loss {
+record DoomedRegion(World world, String name, SplittableRandom dice, boolean mayFailInward) implements Loss {
     /** Its paths fail one after another, so that others hear of frames that never arrive. */
     @Override
     public void strike() {
@@ -34,8 +35,8 @@ record LostRegion(World world, String name, SplittableRandom dice, boolean mayFa
     }
 
     @Override
-    public Amendment.Abandon abandonment() {
-        return new Amendment.Abandon(world.map().kernelsLostWith(name), name);
+    public Amendment.Abandon abandonment(Health health) {
+        return new Amendment.Abandon(health.kernelsLostWith(name), name);
     }
 
     private List<Host> hostsIn(String region) {
