@@ -39,6 +39,11 @@ Keepers that do not lead no longer hold testaments. A testament is repeated unti
 One wait is left: a leader that fails within those 15 s of the map is replaced only when the map is back. Two zones that fail together can do that. Defaults must keep calls going
 without the map, so `run_ahead` is now off. It also [cost `far`](running-ahead.md#on-30-separate-machines) 120 ms at p99 on separate machines. The price is `near`, where every hop waits for a commit again.
 
+| ms | Off | On, with no wait | On |
+|---|---|---|---|
+| Simulated, 100 seeds: the map's leader and three busy kernels lose their region. Delay of the next calls: median, worst | 1,445, 1,510 | 1,337, 1,354 | 1,422, 1,519 |
+| Six real nodes on four cores, light load, one run: `near` median, p99 | 844, 883 | | 113, 135 |
+
 Rows of the third release need no migration: a term that has stored an early batch counts as flagged.
 
 ## Do the runs notice?
@@ -46,4 +51,4 @@ Rows of the third release need no migration: a term that has stored an early bat
 No random run had combined `spread` with `abandon`, since spread kernels outlive a region. `sim --abandon --spread` loses two nodes that share kernels, just after one of them has sent early,
 and one usual run in 221 does too. Each packet's sending and early arrival leave a mark in the rows. A run fails if a kernel keeps an arrival whose sending was taken back, even if no program noticed.
 
-With the leader that did not wait, 13 of the first 60 seeds failed: ten on that check, two on a batch that was both final and dead, and one on a promise that settled in two ways. With the wait, none did.
+With the leader that did not wait, 13 of the first 60 seeds failed: ten on that check, two on a batch that was both final and dead, and one on a promise that settled in two ways. With the wait, none did. The next 240 found only a fault of the harness, which named too few kernels when one was moving.

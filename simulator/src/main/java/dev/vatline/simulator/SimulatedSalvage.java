@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import java.util.function.Function;
 import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.order.Repair;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Does what {@code vatline abandon} does, in a world. */
@@ -49,8 +49,7 @@ public final class SimulatedSalvage implements Salvage.Tools {
         if (!(status instanceof AdminReply.Reports reports)) {
             return status;
         }
-        return await(admin.ask(
-                new AdminRequest.Amend(choice.apply(new Health(reports)))));
+        return await(admin.ask(new AdminRequest.Amend(choice.apply(new Health(reports)))));
     }
 
     public Salvage start() {

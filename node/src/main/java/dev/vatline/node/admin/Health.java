@@ -1,6 +1,5 @@
 package dev.vatline.node.admin;
 
-import java.util.function.Predicate;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

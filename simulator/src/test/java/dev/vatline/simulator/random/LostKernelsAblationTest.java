@@ -46,12 +46,13 @@ class LostKernelsAblationTest {
 
     @Test
     void aLeaderThatDoesNotTellTheMapWhatWasTakenBackIsCaught() throws ReflectiveOperationException {
-        Ablation seesNoFlag = new Ablation("dev.vatline.node.ahead.AheadRows", "isFlagUp", code -> code.iconst_0().ireturn());
+        Ablation seesNoFlag = new Ablation(
+                "dev.vatline.node.ahead.AheadRows",
+                "isFlagUp",
+                code -> code.iconst_0().ireturn());
         LongFunction<String> symptom = seesNoFlag.copyOf(SpreadSymptom.class);
 
-        assertThat(LongStream.rangeClosed(1, SPREAD_SEEDS)
-                        .mapToObj(symptom)
-                        .anyMatch(it -> it.contains("took back")))
+        assertThat(LongStream.rangeClosed(1, SPREAD_SEEDS).mapToObj(symptom).anyMatch(it -> it.contains("took back")))
                 .isTrue();
     }
 
