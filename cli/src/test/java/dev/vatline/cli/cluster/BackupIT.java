@@ -65,12 +65,13 @@ class BackupIT {
             straggler.start();
             try (LocalCluster restored = LocalCluster.open(cluster.folder())) {
                 restored.awaitHealthy(PATIENCE);
-            }
 
-            assertThat(old.ended().get()).hasMessageContaining("token is not known");
-            assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken(oldToken)))
-                    .hasMessageContaining("token");
-            audit(cluster);
+                assertThat(old.ended().get()).hasMessageContaining("token is not known");
+                assertThatThrownBy(
+                                () -> Client.connect(cluster.clientOptions("eu").withToken(oldToken)))
+                        .hasMessageContaining("token");
+                audit(restored);
+            }
         }
         vatline.succeed("restore saved");
         try {

@@ -10,13 +10,13 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Whether a cluster may be founded, by what its nodes have just said of themselves. */
-public record FoundingCheck(AdminReply.Reports reports) {
+record FoundingCheck(AdminReply.Reports reports) {
     static final String UNFOUNDED = "no node that answers has any data. If the cluster is new, run `vatline init`, or"
             + " `vatline restore` if it is to come from a backup. If it has run before, stop its nodes, put their data folders"
             + " back or mount their volumes, and start them again";
 
     /** Whether no node that answered has a past, or has taken part in any election. */
-    public boolean areAllEmpty() {
+    boolean areAllEmpty() {
         return !reports.nodes().isEmpty()
                 && reports.nodes().stream().noneMatch(NodeReport::hasPast)
                 && nodesWith(replica -> replica.term() > 0 || isUnread(replica)).isEmpty();
