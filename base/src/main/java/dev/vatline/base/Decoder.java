@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -130,9 +129,9 @@ public final class Decoder {
         return nameOf(numberBelow(1L << 15));
     }
 
-    public UUID id() {
+    public CallId id() {
         long start = numberBelow(Encoder.PREFIXED_ID + 1);
-        return start == Encoder.PREFIXED_ID ? new UUID(number(), name()) : new UUID(0, nameOf(start));
+        return start == Encoder.PREFIXED_ID ? new CallId(number(), name()) : new CallId(0, nameOf(start));
     }
 
     private long nameOf(long maker) {

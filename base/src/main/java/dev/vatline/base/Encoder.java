@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -108,11 +107,11 @@ public final class Encoder {
     }
 
     /** A name with random bits above it. With none, it is written as that name. */
-    public Encoder id(UUID id) {
-        if (id.getMostSignificantBits() != 0) {
-            number(PREFIXED_ID).number(id.getMostSignificantBits());
+    public Encoder id(CallId id) {
+        if (id.prefix() != 0) {
+            number(PREFIXED_ID).number(id.prefix());
         }
-        return name(id.getLeastSignificantBits());
+        return name(id.name());
     }
 
     public Encoder names(long[] names) {

@@ -58,7 +58,7 @@ final class Deliveries {
         }
         Caller caller = scope.caller();
         UUID outer = caller.call;
-        caller.call = call.event.id();
+        caller.call = new UUID(call.event.id().prefix(), call.event.id().name());
         try {
             ExportedObject.Target target = call.export == null ? null : call.export.target;
             if (target != null && target.object() instanceof Relay.Guest guest) {

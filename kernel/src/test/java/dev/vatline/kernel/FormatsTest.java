@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -39,7 +40,6 @@ import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,7 +197,7 @@ class FormatsTest {
                         new Event.Lease(3, 4),
                         new Event.Published("label", OBJECT),
                         new Event.Told(PROMISE, FAILURE, 5, true),
-                        new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6, new UUID(-2, TICKET)),
+                        new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6, new CallId(-2, TICKET)),
                         new Event.Collected(OBJECT),
                         new Event.Refused(7, FAILURE))
                 .forEach(event -> messages.add(new ToClient.Numbered(messages.size(), event)));
@@ -257,7 +257,7 @@ class FormatsTest {
         assertThat(Steps.of(List.of(large, large)).sizeBytes()).isBetween(2 * (1000 + copies), 2 * (1020 + copies));
         assertThat(new Answer(new Outcome.Data(large.value()), large.copies(), Via.NONE).sizeBytes())
                 .isEqualTo(1000 + copies);
-        assertThat(new Event.Deliver(TICKET, OBJECT, large.value(), 0, new UUID(0, TICKET)).sizeBytes())
+        assertThat(new Event.Deliver(TICKET, OBJECT, large.value(), 0, new CallId(0, TICKET)).sizeBytes())
                 .isEqualTo(1000);
         assertThat(new Event.Told(PROMISE, new Outcome.Data(large.value()), 0, false).sizeBytes())
                 .isEqualTo(1000);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -17,7 +18,6 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class OpenCalls {
     private static final int STEP_CALLS = 16;
 
     /** @param callId what the client knows it by, also when it is retried */
-    private record Row(Call call, UUID callId) {
+    private record Row(Call call, CallId callId) {
         void write(Encoder out) {
             call.writeFields(out);
             out.id(callId);
@@ -64,10 +64,10 @@ public final class OpenCalls {
     }
 
     /** @param firstId the id of a retried call's first attempt */
-    void add(Session session, Call call, @Nullable UUID firstId) {
+    void add(Session session, Call call, @Nullable CallId firstId) {
         // Ids must rise, so they keep the session's own number, which may be an alias.
         long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
-        calls.add(session.id, id, new Row(call, firstId == null ? new UUID(idPrefix, id) : firstId));
+        calls.add(session.id, id, new Row(call, firstId == null ? new CallId(idPrefix, id) : firstId));
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
         if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Call;
@@ -13,7 +14,6 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */
@@ -48,7 +48,7 @@ public final class Continuation {
     Steps chain;
 
     /** The id under which a client was given this kept call. */
-    public @Nullable UUID callId;
+    public @Nullable CallId callId;
 
     public Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {

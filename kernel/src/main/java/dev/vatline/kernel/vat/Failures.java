@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,7 @@ public final class Failures {
      * @param callId what a client knows the call by, or null in a vat
      */
     public boolean failAndKeep(
-            Vat vat, Call call, @Nullable UUID callId, Outcome.Failure failure, @Nullable Trace trace) {
+            Vat vat, Call call, @Nullable CallId callId, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = !reply.equals(Reply.NONE);
         if (vat.isEnding

@@ -1,12 +1,12 @@
 package dev.vatline.node.migration;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import java.util.UUID;
 
 /** A call to a client stored its id only if it was a retry, since any other was known by its number. Now each stores one. */
 final class ExplicitCallIds {
@@ -53,6 +53,6 @@ final class ExplicitCallIds {
 
     private static void appendId(StoredGroup kernel, Rows.Row row, long call) {
         Encoder out = new Encoder().raw(row.value(), 0, row.value().length);
-        kernel.rows().put(row.key(), out.id(new UUID(0, call)).finish());
+        kernel.rows().put(row.key(), out.id(new CallId(0, call)).finish());
     }
 }

@@ -1,10 +1,10 @@
 package dev.vatline.wire.session;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public sealed interface Event {
      * @param id unique, and the same when the call is delivered again to a later incarnation, or is retried
      * @param following as in {@link Told}
      */
-    record Deliver(long call, long object, Value message, int following, UUID id) implements Event {}
+    record Deliver(long call, long object, Value message, int following, CallId id) implements Event {}
 
     /** Nothing refers to this object of the client's any more. */
     record Collected(long object) implements Event {}
