@@ -14,6 +14,8 @@ import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,31 +27,46 @@ record Builder(
         Table<String, Installation> installed,
         Table<String, byte[]> jars,
         Table<String, Promise<Void>> fetching,
-        Hosts hosts,
-        Waits waits) {
-    void install(String program, Installation wanted, List<byte[]> sent) {
+        Loading loading,
+        Hosts hosts)
+        implements Calls.OfBuilder, Steps.OfBuilder {
+    @Override
+    public Promise<Void> install(
+            String program,
+            String current,
+            Optional<String> staged,
+            List<String> reach,
+            List<byte[]> sent,
+            Optional<Set<String>> doubtful) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {
                 jars.put(digest, jar);
             }
         }
-        if (!jars.containsKey(wanted.current())) {
+        if (!jars.containsKey(current)) {
             throw new Refusals.NoSuchProgram(program);
         }
-        installed.put(program, wanted);
+        installed.put(program, new Installation(current, staged, reach, doubtful));
+        hosts.programs().forget(program);
         hosts.scope().add(new Act.RetryParked(program), 0);
+        if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {
+            hosts.scope().add(new Act.RetryParked(Adopting.NO_PROGRAM), 0);
+        }
+        return sent.isEmpty() ? Promise.done() : loading.start(sent, List.of());
     }
 
-    Remote build(Order order) {
+    @Override
+    public Remote build(Order order) {
         Promise<Void> earlier = fetching.get(order.program());
         return earlier == null
                 ? fetchAndBuild(order)
-                : waits.after(earlier).fetchedForAnother(order, shardKernel(order.name()));
+                : hosts.after(earlier).fetchedForAnother(order, shardKernel(order.name()));
     }
 
     /** That fetch began before this order came, so the program may have been deployed since it failed. */
-    Remote fetchedForAnother(Order order, int asker) {
+    @Override
+    public Remote fetchedForAnother(Order order, int asker) {
         return fetchedFor(order, Promise.done(), asker);
     }
 
@@ -57,7 +74,7 @@ record Builder(
         String program = order.program();
         Promise<Void> fetch = fetch(program);
         if (fetch != null) {
-            return waits.after(fetch).fetchedFor(order, fetch, shardKernel(order.name()));
+            return hosts.after(fetch).fetchedFor(order, fetch, shardKernel(order.name()));
         }
         TurnScope scope = hosts.scope();
         NameHandle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
@@ -69,12 +86,13 @@ record Builder(
         scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
         Promise<Remote> construction =
                 References.promise(scope.call(root, order.construction().unpack(scope)), Remote.class);
-        return waits.after(construction)
+        return hosts.after(construction)
                 .constructedAs(order.name(), References.proxy(root, Remote.class), construction);
     }
 
     /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */
-    Remote fetchedFor(Order order, Promise<Void> program, int asker) {
+    @Override
+    public Remote fetchedFor(Order order, Promise<Void> program, int asker) {
         endFetch(order.program());
         if (hosts.topology().isAbandoned(asker)) {
             return Promise.failed(new Refusals.NoSuchPlace("kernel " + asker + " has been abandoned"));
@@ -83,10 +101,11 @@ record Builder(
     }
 
     /** If the shard that asked is lost, nothing else would hold the root until the vat has been given its name again. */
-    Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
+    @Override
+    public Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
         boolean isShardLost = hosts.topology().isAbandoned(shardKernel(name));
         return isShardLost && construction.succeeded()
-                ? waits.after(Relisting.REPAIR_POLL).constructedAs(name, root, construction)
+                ? hosts.after(Relisting.REPAIR_POLL).constructedAs(name, root, construction)
                 : constructed(root, construction);
     }
 
@@ -98,17 +117,20 @@ record Builder(
         return construction;
     }
 
-    Promise<Void> prepareFor(String program) {
+    @Override
+    public Promise<Void> prepareFor(String program) {
         Promise<Void> fetch = fetch(program);
-        return fetch == null ? Promise.done() : waits.after(fetch).prepared(program, fetch);
+        return fetch == null ? Promise.done() : hosts.after(fetch).prepared(program, fetch);
     }
 
-    Promise<Void> prepared(String program, Promise<Void> fetch) {
+    @Override
+    public Promise<Void> prepared(String program, Promise<Void> fetch) {
         endFetch(program);
         return fetch;
     }
 
-    Promise<Void> dispatch(Remote root, int kernel) {
+    @Override
+    public Promise<Void> dispatch(Remote root, int kernel) {
         if (Names.isPromise(hosts.nameOf(root))) {
             return broken(root);
         }
@@ -118,7 +140,8 @@ record Builder(
         return References.promise(scope.handle(move.promise()), Scalar.VOID);
     }
 
-    Promise<Void> demolish(Remote root) {
+    @Override
+    public Promise<Void> demolish(Remote root) {
         if (Names.isPromise(hosts.nameOf(root))) {
             return broken(root);
         }

@@ -1,167 +1,24 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.api.Directory;
-import dev.vatline.api.Promise;
-import dev.vatline.api.Remote;
-import dev.vatline.runtime.program.Schema;
-import dev.vatline.runtime.vat.AdoptedClasses;
-import dev.vatline.values.Packed;
-import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.directory.Move;
-import dev.vatline.values.directory.Order;
-import dev.vatline.values.directory.ProgramInfo;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 
 /**
  * The one object of each kernel's system vat. A client or a vat calls its own kernel's, at the {@link FrontDesk}, which
  * checks the caller's grant and passes the work on. The other methods are for hosts alone.
  */
-public interface Host extends FrontDesk {
-    /** At the name's shard. */
-    Remote find(String name, Reach reach);
-
-    /** At the name's shard. {@code beside} is the kernel of the vat that the new one goes beside. */
-    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
-
-    /** At the name's shard: its vat's kernel, or a negative number. */
-    Promise<Integer> locate(String name);
-
-    /** At the name's shard: whether its vat waits to be built beside {@code origin}'s, directly or through others. */
-    Promise<Boolean> leadsTo(String origin, String name, String passed, int hops);
-
-    /** At the name's shard. */
-    Promise<Void> unregister(String name, Reach reach);
-
-    /** At the name's shard. */
-    Promise<Directory.Entry> relocate(Move move, Reach reach);
-
-    /** From its own kernel, which wants no answer and no record of a refusal. */
-    void rebalance(String name, int kernel);
-
-    /** From its own kernel, which has just made a change for an operator. */
-    void audit(String who, String action, String subject, String detail);
-
-    /** At the kernel that a vat is about to move to. */
-    Promise<Void> prepareFor(String program);
-
-    /** The same for an adopted vat. That kernel may be newer than the adoption. */
-    Promise<Void> prepareForAdopted(AdoptedClasses classes);
-
-    /** At every kernel. The result is what that kernel was told first. */
-    Promise<AdoptedClasses> adopt(AdoptedClasses classes);
-
-    /** At the name's shard: as {@link #register}, for an order that names no program and is from no class-path vat. */
-    Remote registerAdopted(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
-
-    /** At the kernel that has the vat. */
-    Promise<Void> dispatch(Remote root, int kernel);
-
-    /** At every shard. */
-    Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
-
-    /** At the shard of the session's name. */
-    Promise<Integer> holdSession(String holder, String name, int kernel);
-
-    /** At the kernel that the shard has chosen for it. */
-    Promise<Void> openSession(String holder, String name, long claim);
-
-    /** From a host's own kernel, with the latest claim that the session had. */
-    void sessionEnded(String holder, String name, long claim);
-
-    /** At the shard of the session's name. */
-    Promise<Void> freeSession(String holder, String name, long claim);
-
-    /** At the key's shard. */
-    Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
-
-    /** At the key's shard. */
-    void noteFailureShown(KeyedCalls.Key key);
-
-    /** At the key's shard. */
-    Promise<Boolean> mayHaveHad(KeyedCalls.Key key);
-
-    /** At the key's shard. */
-    Promise<Boolean> keepsUnknown(KeyedCalls.Key key, String failureType);
-
-    /** At the key's shard, which knows whether a token with more names made an earlier attempt. */
-    Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat);
-
-    /** At every shard. */
-    Promise<Void> forgetLostKeysOfShard();
-
-    /** At every kernel. */
-    Promise<Void> holdOwnLostKeys(boolean isHeld);
-
-    /** At every kernel. */
-    Promise<Void> holdOwnLostSessions(boolean isHeld);
-
-    /** At the shard of the references' names. */
-    Promise<Map<String, Long>> keepShownOfShard(String holder, Map<String, Remote> references);
-
-    /** At the name's shard. */
-    Remote findShown(ShownReferences.Key key);
-
-    /** At the ticket's kernel. */
-    Promise<Boolean> takeTicket(String holder, long number);
-
-    /** At the kernel that gets the vat. */
-    Remote build(Order order);
-
-    /** At the kernel that has the vat. */
-    Promise<Void> demolish(Remote root);
-
-    /** At the program's shard. */
-    Promise<ProgramInfo> release(
-            String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options);
-
-    /** At the program's shard. */
-    Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options);
-
-    /** At the program's shard. */
-    Promise<ProgramInfo> revert(String program, Optional<Integer> version);
-
-    /** At every shard. */
-    Promise<List<ProgramInfo>> listProgramsOfShard();
-
-    /** At the program's shard: sends it to a kernel, now and whenever it changes. */
-    Promise<Void> subscribe(String program, int kernel);
-
-    /** At the program's shard: sends its present state to one kernel. */
-    Promise<Void> push(String program, int kernel, boolean withJars);
-
-    /** At every kernel. This and the next four are parts of {@link #relist}. */
-    Promise<List<String>> relistOwn(List<Integer> heirs);
-
-    Promise<List<String>> relistVats(List<Integer> heirs, long afterId);
-
-    Promise<List<String>> relistProgram(String program, int heir);
-
-    Promise<List<String>> unlistLost(String from);
-
-    Promise<List<String>> endLostChanges(List<Integer> heirs);
-
-    /** At the heir of the name's shard, as are the next three. */
-    Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel);
-
-    Promise<List<String>> inheritSession(String holder, String name, int kernel);
-
-    Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar);
-
-    Promise<List<String>> inheritHistory(String program, Schema history);
-
-    /** At a kernel that runs the program, which keeps it in case the program's shard is lost. */
-    Promise<Void> keepHistory(String program, Schema history);
-
-    /** At a kernel that runs the program. */
-    Promise<Void> install(
-            String program,
-            String current,
-            Optional<String> staged,
-            List<String> reach,
-            List<byte[]> jars,
-            Optional<Set<String>> doubtful);
-}
+interface Host
+        extends FrontDesk,
+                Calls.OfReception,
+                Calls.OfShard,
+                Calls.OfNeighbours,
+                Calls.OfRelocation,
+                Calls.OfBuilder,
+                Calls.OfAdopting,
+                Calls.OfSessionNames,
+                Calls.OfKeyedCalls,
+                Calls.OfLostKeys,
+                Calls.OfShownReferences,
+                Calls.OfTickets,
+                Calls.OfReleases,
+                Calls.OfRegistry,
+                Calls.OfRelisting {}

@@ -1,12 +1,14 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.Objects;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
-record HostAuditLog(Table<Key, AuditEntry> entries) {
+record HostAuditLog(Table<Key, AuditEntry> entries) implements Steps.OfAuditLog {
     private static final int REASON_CHARACTERS = 400;
 
     record Key(long timeMillis, long id) {}
@@ -17,8 +19,23 @@ record HostAuditLog(Table<Key, AuditEntry> entries) {
         return key;
     }
 
+    @Override
+    public Promise<ProgramInfo> auditProgram(Key entry, Promise<ProgramInfo> result) {
+        return finish(entry, result);
+    }
+
+    @Override
+    public Promise<Void> auditEnd(Key entry, Promise<Void> result) {
+        return finish(entry, result);
+    }
+
+    @Override
+    public Promise<Directory.Entry> auditMove(Key entry, Promise<Directory.Entry> result) {
+        return finish(entry, result);
+    }
+
     /** Notes how a change has ended, and passes its result on. */
-    <T> Promise<T> finish(Key key, Promise<T> result) {
+    private <T> Promise<T> finish(Key key, Promise<T> result) {
         String outcome = result.failure()
                 .map(failure -> "failed: " + failure.type() + ": " + firstLine(failure.message()))
                 .orElse(AuditEntry.DONE);

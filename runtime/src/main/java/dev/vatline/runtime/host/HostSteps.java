@@ -1,127 +1,20 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.api.Directory;
-import dev.vatline.api.Promise;
-import dev.vatline.api.Remote;
-import dev.vatline.runtime.program.Schema;
-import dev.vatline.runtime.vat.AdoptedClasses;
-import dev.vatline.values.directory.DeployOptions;
-import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.directory.Move;
-import dev.vatline.values.directory.Order;
-import dev.vatline.values.directory.ProgramInfo;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-
 /** A host's continuations. */
-interface HostSteps {
-    Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, PageOfNames page);
-
-    Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts);
-
-    Promise<ProgramInfo> auditProgram(HostAuditLog.Key entry, Promise<ProgramInfo> result);
-
-    Promise<Void> auditEnd(HostAuditLog.Key entry, Promise<Void> result);
-
-    Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result);
-
-    void keyAnswered(KeyedCalls.Key key);
-
-    /** Waiting for this counts as a look at the lookup of a retry, which has no other use. */
-    void lookedUpAgain();
-
-    /** Waiting for this keeps an abandoned kernel's failure off the operator's list. Nothing is left to open or free there. */
-    void sessionNoted();
-
-    void forgetKey(KeyedCalls.Key key);
-
-    Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result);
-
-    void forgetTicket(long number);
-
-    void forgetShown(ShownReferences.Key key);
-
-    Promise<Void> allKept(List<Promise<Void>> parts);
-
-    Promise<Map<String, Long>> joinMarks(List<Promise<Map<String, Long>>> parts);
-
-    Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
-
-    Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted);
-
-    Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs);
-
-    Promise<List<String>> changesEnded();
-
-    Remote findNow(String name, Reach reach);
-
-    Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
-
-    Promise<List<Directory.Entry>> describeNow(String name);
-
-    void leftQueue(String name);
-
-    Promise<List<Directory.Entry>> goOnListing(ShardListing listing);
-
-    Promise<Integer> located(Promise<List<Directory.Entry>> entry);
-
-    Promise<Directory.Entry> startMove(Move move, Promise<Remote> root);
-
-    Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared);
-
-    Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved);
-
-    void rebalanced();
-
-    Promise<Void> prepared(String program, Promise<Void> fetch);
-
-    Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing);
-
-    Promise<Void> unregistered(String name, Promise<Void> demolished);
-
-    Remote fetchedForAnother(Order order, int asker);
-
-    Remote registered(String name, Promise<Remote> built);
-
-    Promise<Void> unregisterBuilt(String name, Reach reach);
-
-    Remote fetchedFor(Order order, Promise<Void> program, int asker);
-
-    Remote constructedAs(String name, Remote root, Promise<Remote> construction);
-
-    Promise<Void> awaitLoaded(List<String> digests);
-
-    void passedGate(String program);
-
-    Promise<Void> addVersion(String program, int version, Schema earlier);
-
-    Promise<ProgramInfo> releaseNow(
-            String program,
-            byte[] jar,
-            FrontDesk.Intent intent,
-            Optional<List<String>> reach,
-            Optional<DeployOptions> options);
-
-    Promise<Void> checkReleaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<DeployOptions> options);
-
-    Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released);
-
-    Promise<ProgramInfo> adoptEverywhere(Promise<AdoptedClasses> agreed, ProgramInfo program);
-
-    Promise<ProgramInfo> adoptedEverywhere(List<Promise<AdoptedClasses>> parts, ProgramInfo program);
-
-    Promise<AdoptedClasses> adoptFetched(AdoptedClasses classes, Promise<Void> fetch);
-
-    Promise<Void> preparedForAdopted(Promise<AdoptedClasses> adopted);
-
-    Promise<ProgramInfo> revertNow(String program, Optional<Integer> version);
-
-    Promise<Void> subscribeNow(String program, int kernel);
-
-    Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes);
-
-    Promise<ProgramInfo> unstaged(String program, String cause);
-
-    Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
-}
+interface HostSteps
+        extends Steps.OfReception,
+                Steps.OfAuditLog,
+                Steps.OfShard,
+                Steps.OfNeighbours,
+                Steps.OfRelocation,
+                Steps.OfBuilder,
+                Steps.OfAdopting,
+                Steps.OfSessionNames,
+                Steps.OfKeyedCalls,
+                Steps.OfShownReferences,
+                Steps.OfTickets,
+                Steps.OfLoading,
+                Steps.OfSchemaHistory,
+                Steps.OfReleases,
+                Steps.OfRegistry,
+                Steps.OfRelisting {}

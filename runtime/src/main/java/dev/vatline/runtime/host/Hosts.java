@@ -1,6 +1,9 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Durable;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
+import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.base.Names;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
@@ -10,15 +13,46 @@ import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.Order;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's hosts, as one of them sees them during a turn. */
-public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime, KernelPrograms programs) {
+/** The cluster's hosts, as one of them sees them during a turn. Its parts save its steps through this too. */
+record Hosts(
+        Durable<HostSteps> self, TurnScope scope, Topology topology, Duration keyLifetime, KernelPrograms programs) {
+    HostSteps after(Remote promise) {
+        return after(List.of(promise));
+    }
+
+    HostSteps after(List<? extends Remote> promises) {
+        return CurrentTurn.get().await(self, promises, promises.size(), null);
+    }
+
+    HostSteps after(Duration delay) {
+        return CurrentTurn.get().await(self, List.of(), 1, now().plus(delay));
+    }
+
+    HostSteps within(Duration timeout, Remote promise) {
+        return CurrentTurn.get().await(self, List.of(promise), 1, now().plus(timeout));
+    }
+
+    Timer schedule(Duration delay, Consumer<HostSteps> step) {
+        return CurrentTurn.get().schedule(self, now().plus(delay), step);
+    }
+
+    Instant now() {
+        return CurrentTurn.get().now();
+    }
+
+    long uniqueId() {
+        return CurrentTurn.get().uniqueId();
+    }
+
     /** The program that runs a vat which was made with this one. */
     String programOf(String madeWith) {
         return programs.programOf(madeWith, scope.delivery());
@@ -53,6 +87,10 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime, Ke
                 .mapToObj(this::at)
                 .map(question)
                 .toList();
+    }
+
+    <T> List<T> askEveryKernel(Function<Host, T> question) {
+        return liveKernels().mapToObj(this::at).map(question).toList();
     }
 
     /** Of all names, the most that one host has. An heir has several shards. */
@@ -92,7 +130,7 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime, Ke
     }
 
     /** A retired kernel keeps its host, and so does an alias. */
-    IntStream liveKernels() {
+    private IntStream liveKernels() {
         return IntStream.range(0, topology.regions().size()).filter(kernel -> !topology.isAbandoned(kernel));
     }
 

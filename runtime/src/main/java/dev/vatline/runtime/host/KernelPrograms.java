@@ -74,7 +74,8 @@ public final class KernelPrograms implements Programs {
             return new TurnRunner(scope, HOST_CODE)
                     .runHost(
                             SystemObject.class,
-                            host -> host.prepare(new Hosts(scope, topology, keyLifetime, this), this),
+                            Host.class,
+                            (host, method) -> host.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
                             directories);
         }
         if (classPath != null && delivery.program().isEmpty()) {

@@ -2,6 +2,7 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
@@ -13,6 +14,7 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.FrontDesk.Keyed;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
@@ -24,8 +26,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part of the idempotency keys that belong to no session: those that hash to it. */
-public record KeyedCalls(Table<Key, First> firsts, TurnScope scope) {
+/**
+ * One host's part of the idempotency keys that belong to no session: those that hash to it.
+ *
+ * @param failuresShown for each key whose call has failed: whether a caller has been given that
+ */
+public record KeyedCalls(
+        Table<Key, First> firsts, Table<Key, Boolean> failuresShown, LostKeys lost, ShownReferences shown, Hosts hosts)
+        implements Calls.OfKeyedCalls, Steps.OfKeyedCalls {
     public static final int KEY_CHARS = 255;
 
     /** Each holder of tokens has its own keys. */
@@ -57,29 +65,115 @@ public record KeyedCalls(Table<Key, First> firsts, TurnScope scope) {
         }
     }
 
-    FrontDesk.Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
+    @Override
+    public Promise<Keyed> callUnlessKnown(Key key, String fingerprint, Remote target, List<Packed> messages) {
         First first = firsts.get(key);
         if (first == null) {
-            NameHandle start = scope.call(
-                    References.exported(target, scope), messages.getFirst().unpack(scope));
-            NameHandle last = start;
-            for (Packed message : messages.subList(1, messages.size())) {
-                last = scope.call(last, message.unpack(scope));
-            }
-            first = new First(
-                    fingerprint,
-                    References.promise(last, Object.class),
-                    Optional.of(References.promise(start, Object.class)));
-            firsts.put(key, first);
+            Refusal refusal = lost.refusalOfKey(key.key);
+            return refusal == null ? Promise.of(call(key, fingerprint, target, messages)) : Promise.failed(refusal);
         } else if (Collections.disjoint(digests(first.fingerprint), digests(fingerprint))) {
             throw new KeyReused(key.key);
         }
-        return new FrontDesk.Keyed(first.start, first.result, Optional.empty());
+        hosts.after(target).lookedUpAgain();
+        Value grown = grown(first.result);
+        return Promise.of(
+                grown == null ? new Keyed(first.start, first.result, Optional.empty()) : withoutReferences(key, grown));
+    }
+
+    @Override
+    public void lookedUpAgain() {}
+
+    @Override
+    public Promise<Keyed> refuseKey(Key key, String vat) {
+        Refusal refusal = firsts.containsKey(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key.key());
+        return Promise.failed(refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal);
+    }
+
+    @Override
+    public Promise<Boolean> mayHaveHad(Key key) {
+        return Promise.of(firsts.containsKey(key) || lost.refusalOfKey(key.key()) != null);
+    }
+
+    @Override
+    public Promise<Boolean> keepsUnknown(Key key, String failureType) {
+        First first = firsts.get(key);
+        return Promise.of(first != null && first.hasEndedUnknown(failureType));
+    }
+
+    @Override
+    public void keyAnswered(Key key) {
+        First first = firsts.get(key);
+        if (first != null && !first.result().succeeded() && !failuresShown.containsKey(key)) {
+            failuresShown.put(key, false);
+        }
+        hosts.after(hosts.keyLifetime()).forgetKey(key);
+    }
+
+    @Override
+    public void noteFailureShown(Key key) {
+        if (firsts.containsKey(key)) {
+            failuresShown.put(key, true);
+        }
+    }
+
+    @Override
+    public void forgetKey(Key key) {
+        First first = firsts.get(key);
+        if (first != null && !first.result().isSettled()) {
+            // Formats 1 and 2 set this timer when the request came.
+            hosts.after(first.result()).keyAnswered(key);
+        } else {
+            if (first != null && !failuresShown.getOrDefault(key, true)) {
+                var _ = hosts.after(List.of()).reportUnshown(key, first.result());
+            }
+            firsts.remove(key);
+            failuresShown.remove(key);
+        }
+    }
+
+    /**
+     * Nobody holds this step's result, so its failure goes to the operator's list. A node can end between giving it to a caller and
+     * saying so.
+     */
+    @Override
+    public Promise<Void> reportUnshown(Key key, Promise<Object> result) {
+        Failure failure = result.failure().orElseThrow();
+        String origin = "%s (the POST of %s with the key %s, which has expired; its caller may have seen this)"
+                .formatted(failure.origin(), key.holder, Values.quote(key.key));
+        return Promise.failed(
+                new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details()));
+    }
+
+    private Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
+        TurnScope scope = hosts.scope();
+        NameHandle start = scope.call(
+                References.exported(target, scope), messages.getFirst().unpack(scope));
+        NameHandle last = start;
+        for (Packed message : messages.subList(1, messages.size())) {
+            last = scope.call(last, message.unpack(scope));
+        }
+        First first = new First(
+                fingerprint,
+                References.promise(last, Object.class),
+                Optional.of(References.promise(start, Object.class)));
+        firsts.put(key, first);
+        hosts.after(first.result).keyAnswered(key);
+        return new Keyed(first.start, first.result, Optional.empty());
+    }
+
+    /** A caller with no session is only shown the names of a result's references, so its node need not be given them. */
+    private Keyed withoutReferences(Key key, Value result) {
+        NameHandle kept = References.exported(shown.keepAtShards(key.holder, lotsOf(result)), hosts.scope());
+        List<Long> names = Arrays.stream(result.references()).boxed().toList();
+        return new Keyed(
+                Optional.empty(),
+                References.promise(kept, Object.class),
+                Optional.of(new FrontDesk.Unheld(result.bytes(), names)));
     }
 
     /** A result's value, if the promises in it have settled to so much that it cannot be sent with them. */
-    @Nullable
-    Value grown(Promise<Object> result) {
+    private @Nullable Value grown(Promise<Object> result) {
+        TurnScope scope = hosts.scope();
         Delivery delivery = scope.delivery();
         return delivery.settled(References.exported(result, scope).name()) instanceof Outcome.Data(Value value)
                         && SettledValues.fillsFrame(value, delivery::settled)
@@ -88,7 +182,8 @@ public record KeyedCalls(Table<Key, First> firsts, TurnScope scope) {
     }
 
     /** A value's references, by the names that they are shown by, in lots that can each be sent. */
-    List<Map<String, Remote>> lotsOf(Value value) {
+    private List<Map<String, Remote>> lotsOf(Value value) {
+        TurnScope scope = hosts.scope();
         Map<String, Remote> light = new LinkedHashMap<>();
         List<Map<String, Remote>> lots = new ArrayList<>(List.of(light));
         for (long name : Arrays.stream(value.references()).distinct().toArray()) {
@@ -100,13 +195,6 @@ public record KeyedCalls(Table<Key, First> firsts, TurnScope scope) {
             }
         }
         return lots;
-    }
-
-    /** A failure as the operator sees it. A node can end between giving it to a caller and saying so. */
-    static Failure unshown(Key key, Failure failure) {
-        String origin = "%s (the POST of %s with the key %s, which has expired; its caller may have seen this)"
-                .formatted(failure.origin(), key.holder, Values.quote(key.key));
-        return new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details());
     }
 
     private static List<String> digests(String fingerprint) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param gates for each program with a jar on its way to the {@link Registry}, what the latest one waits for
  */
-record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits waits) {
+record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Hosts hosts) implements Steps.OfLoading {
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
 
     /** Resolves once these jars are loaded or refused, and the other promises have settled. */
@@ -26,12 +26,13 @@ record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits wai
             byte[] jar = jars.get(index);
             cache.loadAhead(digests.get(index), () -> jar);
         }
-        return waits.after(others, null).awaitLoaded(digests);
+        return hosts.after(others).awaitLoaded(digests);
     }
 
-    Promise<Void> awaitLoaded(List<String> digests) {
+    @Override
+    public Promise<Void> awaitLoaded(List<String> digests) {
         return digests.stream().anyMatch(cache::isLoading)
-                ? waits.after(LOOK_EVERY).awaitLoaded(digests)
+                ? hosts.after(LOOK_EVERY).awaitLoaded(digests)
                 : Promise.done();
     }
 
@@ -42,18 +43,19 @@ record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits wai
                 Stream.concat(Stream.ofNullable(gates.get(program)), first.stream())
                         .toList());
         gates.put(program, gate);
-        T result = step.apply(waits.after(gate));
-        waits.after(gate).passedGate(program);
+        T result = step.apply(hosts.after(gate));
+        hosts.after(gate).passedGate(program);
         return result;
     }
 
     /** Does something to a program now, or in a step behind its jars that are still loading. */
     <T> T inTurn(String program, Supplier<T> now, Function<HostSteps, T> step) {
         Promise<Void> gate = gates.get(program);
-        return gate == null ? now.get() : step.apply(waits.after(gate));
+        return gate == null ? now.get() : step.apply(hosts.after(gate));
     }
 
-    void passedGate(String program) {
+    @Override
+    public void passedGate(String program) {
         Promise<Void> gate = gates.get(program);
         if (gate != null && gate.isSettled()) {
             gates.remove(program);

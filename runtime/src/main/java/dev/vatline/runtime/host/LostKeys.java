@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import java.time.Instant;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiries for each abandoned kernel, when its last key would have expired, had the time taken no step. A row under
  *     the complement of its number can keep sessions' names refused for longer.
  */
-record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
+record LostKeys(Table<Integer, Instant> expiries, Hosts hosts) implements Calls.OfLostKeys {
     private static final String REMEDY =
             " This lasts until its keys are known to have expired, or an operator runs `vatline abandon --forget-keys`";
 
@@ -25,32 +26,38 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
     void start() {
         abandoned()
                 .filter(kernel -> !expiries.containsKey(kernel))
-                .forEach(kernel -> expiries.put(kernel, now.plus(hosts.keyLifetime())));
+                .forEach(kernel -> expiries.put(kernel, hosts.now().plus(hosts.keyLifetime())));
     }
 
     /** Stops the wait from ending, or starts it again if it was stopped. */
-    void hold(boolean isHeld) {
+    @Override
+    public Promise<Void> holdOwnLostKeys(boolean isHeld) {
         abandoned().forEach(kernel -> hold(kernel, kernel, isHeld));
+        return Promise.done();
     }
 
-    /** As {@link #hold}, for sessions' names alone. */
-    void holdSessions(boolean isHeld) {
+    /** As {@link #holdOwnLostKeys}, for sessions' names alone. */
+    @Override
+    public Promise<Void> holdOwnLostSessions(boolean isHeld) {
         abandoned().forEach(kernel -> hold(kernel, ~kernel, isHeld));
+        return Promise.done();
     }
 
     private void hold(int kernel, int row, boolean isHeld) {
         if (isHeld && !Instant.EPOCH.equals(expiries.get(kernel))) {
             expiries.put(row, HELD);
         } else if (HELD.equals(expiries.get(row))) {
-            expiries.put(row, now.plus(hosts.keyLifetime()));
+            expiries.put(row, hosts.now().plus(hosts.keyLifetime()));
         }
     }
 
-    void forget() {
+    @Override
+    public Promise<Void> forgetLostKeysOfShard() {
         abandoned().forEach(kernel -> {
             expiries.put(kernel, Instant.EPOCH);
             expiries.remove(~kernel);
         });
+        return Promise.done();
     }
 
     /** For a key that this shard does not have. A refusal must be returned, since throwing it would undo {@link #start}. */

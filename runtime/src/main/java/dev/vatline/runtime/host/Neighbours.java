@@ -4,14 +4,13 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.directory.Order;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * Has an order wait for its neighbour's kernel, however long that takes, unless it would wait for ever: two callers can each
  * ask for a vat beside the other's. So a long wait follows the neighbours, to see whether they lead back to it.
  */
-record Neighbours(Shard shard) {
+record Neighbours(Shard shard) implements Calls.OfNeighbours, Steps.OfNeighbours {
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
 
     Remote await(Promise<Integer> kernel, Order order) {
@@ -20,7 +19,8 @@ record Neighbours(Shard shard) {
     }
 
     /** @param isInRing the answer to the last search, if there has been one */
-    Remote look(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing) {
+    @Override
+    public Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing) {
         if (kernel.isSettled()) {
             return shard.buildIn(kernel, order);
         } else if (isInRing.isPresent() && !isInRing.get().isSettled()) {
@@ -38,7 +38,8 @@ record Neighbours(Shard shard) {
      *
      * @param passed a name on the way, taken anew at each power of two. A search that meets it again is in a ring of others.
      */
-    Promise<Boolean> leadsTo(String origin, String name, String passed, int hops) {
+    @Override
+    public Promise<Boolean> leadsTo(String origin, String name, String passed, int hops) {
         String next = shard.neighbours().get(name);
         if (next == null || next.compareTo(origin) >= 0 || next.equals(passed)) {
             return Promise.of(origin.equals(next));
@@ -47,6 +48,6 @@ record Neighbours(Shard shard) {
     }
 
     private Remote lookLater(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing) {
-        return shard.waits().after(List.of(kernel), LOOK_EVERY).lookForNeighbour(kernel, order, isInRing);
+        return shard.hosts().within(LOOK_EVERY, kernel).lookForNeighbour(kernel, order, isInRing);
     }
 }

@@ -1,7 +1,6 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
-import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
@@ -12,49 +11,45 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ShownNames;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The part of a host that clients and vats call. It checks the caller's grant, and passes each request to its shard. */
-abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
+/**
+ * The part of a host that clients and vats call. It checks the caller's grant, and passes each request to its shard.
+ *
+ * @param changesSent has one row: how many requests to create or end a vat this host has passed on
+ */
+record Reception(
+        Table<String, Installation> installed,
+        Table<String, Long> changesSent,
+        HostAuditLog auditLog,
+        ShownReferences shown,
+        Tickets tickets,
+        Hosts hosts)
+        implements FrontDesk, Calls.OfReception, Steps.OfReception {
     private static final int MOST_VATS_LISTED = 1000;
-
-    /** Each takes up to three of the acts that one turn may have. */
-    private static final int MOST_KEPT_IN_A_TURN = 10_000;
 
     private interface AuditStep<T> {
         Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
     }
 
-    abstract Hosts hosts();
-
-    abstract Relisting relisting();
-
-    abstract HostAuditLog auditLog();
-
-    /** Has one row: how many requests to create or end a vat this host has passed on. */
-    abstract Table<String, Long> changesSent();
-
-    abstract Reach reachOf(String caller);
-
     @Override
     public Remote lookup(String name, String caller) {
         Refusals.checkName("vat", name);
-        Grant grant = hosts().grant();
+        Grant grant = hosts.grant();
         if (grant != null && !grant.mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
-        return hosts().shardOf(name).find(name, reachOf(caller));
+        return hosts.shardOf(name).find(name, reachOf(caller));
     }
 
     @Override
@@ -65,20 +60,20 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         if (!order.program().isEmpty()) {
             Refusals.checkName("program", order.program());
         }
-        Grant grant = hosts().grant();
+        Grant grant = hosts.grant();
         if (grant != null && !grant.mayLookUp(order.name())) {
             throw new Refusals.NotAllowed("this token may not look up " + order.name() + ", so it may not create it");
         }
         countChange();
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
         Optional<Promise<Integer>> beside =
-                order.beside().map(neighbour -> hosts().shardOf(neighbour).locate(neighbour));
+                order.beside().map(neighbour -> hosts.shardOf(neighbour).locate(neighbour));
         if ((grant != null || !caller.isEmpty())
                 && order.program().isEmpty()
-                && !hosts().programs().hasClassPath()) {
-            return hosts().shardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
+                && !hosts.programs().hasClassPath()) {
+            return hosts.shardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
         }
-        return hosts().shardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
+        return hosts.shardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
     }
 
     @Override
@@ -88,7 +83,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
             throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
         }
         return askShards(
-                PageOfNames.of(prefix, after, limit, reachOf(caller), hosts().largestShareOfNames(), changeCount()));
+                PageOfNames.of(prefix, after, limit, reachOf(caller), hosts.largestShareOfNames(), changeCount()));
     }
 
     @Override
@@ -96,7 +91,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         requireAdministrator("end vats");
         Refusals.checkName("vat", name);
         countChange();
-        return audited("end", name, "", hosts().shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
+        return audited("end", name, "", hosts.shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
     }
 
     @Override
@@ -106,44 +101,33 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         String detail = move.kernel().map(kernel -> "to kernel " + kernel).orElse("")
                 + move.region().map(region -> "to " + Values.quote(region)).orElse("")
                 + (move.authority() == Move.Authority.FORCED ? ", forced" : "");
-        var moved = hosts().shardOf(move.name()).relocate(move, Reach.UNLIMITED);
+        var moved = hosts.shardOf(move.name()).relocate(move, Reach.UNLIMITED);
         return audited("move", move.name(), detail, moved, HostSteps::auditMove);
+    }
+
+    @Override
+    public void rebalance(String name, int kernel) {
+        hosts.after(move(Move.to(name, kernel, Move.Authority.BALANCING))).rebalanced();
+    }
+
+    @Override
+    public void rebalanced() {}
+
+    @Override
+    public void audit(String who, String action, String subject, String detail) {
+        var entry = new AuditEntry(hosts.now().toEpochMilli(), who, action, subject, detail, AuditEntry.DONE);
+        var _ = auditLog.add(entry, hosts.uniqueId());
     }
 
     @Override
     public Promise<Integer> claimSession(String name) {
         Refusals.checkName("session", name);
-        return hosts().shardOf(name).holdSession(holder(), name, hosts().ownKernel());
+        return hosts.shardOf(name).holdSession(holder(), name, hosts.ownKernel());
     }
 
     @Override
     public Promise<Map<String, Long>> keepShown(Map<String, Remote> references) {
-        List<Promise<Map<String, Long>>> parts = keepAtShards(holder(), references);
-        return after(parts).joinMarks(parts);
-    }
-
-    final List<Promise<Map<String, Long>>> keepAtShards(String holder, Map<String, Remote> references) {
-        Map<Host, Map<String, Remote>> byShard = new LinkedHashMap<>();
-        List<Promise<Map<String, Long>>> parts = new ArrayList<>();
-        references.forEach((name, reference) -> {
-            Refusals.checkName("reference", name);
-            Host shard = hosts().shardOf(name);
-            Map<String, Remote> part = byShard.computeIfAbsent(shard, _ -> new LinkedHashMap<>());
-            part.put(name, reference);
-            if (part.size() == MOST_KEPT_IN_A_TURN) {
-                parts.add(shard.keepShownOfShard(holder, part));
-                byShard.remove(shard);
-            }
-        });
-        byShard.forEach((shard, part) -> parts.add(shard.keepShownOfShard(holder, part)));
-        return parts;
-    }
-
-    @Override
-    public Promise<Map<String, Long>> joinMarks(List<Promise<Map<String, Long>>> parts) {
-        Map<String, Long> marks = new LinkedHashMap<>();
-        parts.forEach(part -> marks.putAll(part.get()));
-        return Promise.of(marks);
+        return shown.keepAtShards(holder(), List.of(references));
     }
 
     @Override
@@ -155,14 +139,19 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     @Override
     public Remote shown(String name) {
         Refusals.checkName("reference", name);
-        return hosts().shardOf(ShownNames.withoutMark(name)).findShown(new ShownReferences.Key(holder(), name));
+        return hosts.shardOf(ShownNames.withoutMark(name)).findShown(new ShownReferences.Key(holder(), name));
+    }
+
+    @Override
+    public Promise<Ticket> newTicket() {
+        return tickets.issue(holder());
     }
 
     @Override
     public Promise<Boolean> useTicket(Ticket ticket) {
         boolean isKnown = ticket.kernel() >= 0
-                && ticket.kernel() < hosts().topology().regions().size();
-        return isKnown ? hosts().at(ticket.kernel()).takeTicket(holder(), ticket.number()) : Promise.of(false);
+                && ticket.kernel() < hosts.topology().regions().size();
+        return isKnown ? hosts.at(ticket.kernel()).takeTicket(holder(), ticket.number()) : Promise.of(false);
     }
 
     @Override
@@ -172,27 +161,27 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
                     "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
         }
         Refusals.checkName("vat", vat);
-        Grant grant = hosts().grant();
+        Grant grant = hosts.grant();
         if (grant != null && !grant.mayLookUp(vat)) {
-            return hosts().shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
+            return hosts.shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
         }
-        return hosts().shardOf(key)
+        return hosts.shardOf(key)
                 .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
     }
 
     @Override
     public Promise<Boolean> mayHaveUsed(String key) {
-        return hosts().shardOf(key).mayHaveHad(new KeyedCalls.Key(holder(), key));
+        return hosts.shardOf(key).mayHaveHad(new KeyedCalls.Key(holder(), key));
     }
 
     @Override
     public Promise<Boolean> hasEndedUnknown(String key, String failureType) {
-        return hosts().shardOf(key).keepsUnknown(new KeyedCalls.Key(holder(), key), failureType);
+        return hosts.shardOf(key).keepsUnknown(new KeyedCalls.Key(holder(), key), failureType);
     }
 
     @Override
     public void failureShown(String key) {
-        hosts().shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
+        hosts.shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
     }
 
     @Override
@@ -212,7 +201,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         String detail = "sha256 " + Jar.digest(jar)
                 + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
                 + options.describe() + reach.map(names -> ", reaching " + names).orElse("");
-        var released = hosts().shardOf(program).release(program, jar, intent, reach, Optional.of(options));
+        var released = hosts.shardOf(program).release(program, jar, intent, reach, Optional.of(options));
         return audited(
                 intent == Intent.DEPLOY ? "deploy" : "upgrade", program, detail, released, HostSteps::auditProgram);
     }
@@ -226,7 +215,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     public Promise<Void> checkWith(String program, byte[] jar, Intent intent, DeployOptions options) {
         requireAdministrator("check programs");
         Refusals.checkName("program", program);
-        return hosts().shardOf(program).checkRelease(program, jar, intent, Optional.of(options));
+        return hosts.shardOf(program).checkRelease(program, jar, intent, Optional.of(options));
     }
 
     @Override
@@ -234,39 +223,24 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         requireAdministrator("roll programs back");
         Refusals.checkName("program", program);
         String detail = version.map(number -> "to version " + number).orElse("");
-        var reverted = hosts().shardOf(program).revert(program, version);
+        var reverted = hosts.shardOf(program).revert(program, version);
         return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
-    }
-
-    @Override
-    public Promise<ProgramInfo> auditProgram(HostAuditLog.Key entry, Promise<ProgramInfo> result) {
-        return auditLog().finish(entry, result);
-    }
-
-    @Override
-    public Promise<Void> auditEnd(HostAuditLog.Key entry, Promise<Void> result) {
-        return auditLog().finish(entry, result);
-    }
-
-    @Override
-    public Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result) {
-        return auditLog().finish(entry, result);
     }
 
     @Override
     public Promise<List<ProgramInfo>> programs() {
         requireAdministrator("list programs");
-        var parts = hosts().askEveryShard(Host::listProgramsOfShard);
-        return after(parts).mergePrograms(parts);
+        var parts = hosts.askEveryShard(Host::listProgramsOfShard);
+        return hosts.after(parts).mergePrograms(parts);
     }
 
     @Override
     public Promise<List<String>> relist(List<Integer> heirs) {
         requireAdministrator("abandon kernels");
-        if (heirs.size() != hosts().topology().shards()) {
-            throw new Refusal("the directory has " + hosts().topology().shards() + " shards, not " + heirs.size());
+        if (heirs.size() != hosts.topology().shards()) {
+            throw new Refusal("the directory has " + hosts.topology().shards() + " shards, not " + heirs.size());
         }
-        return relisting().everywhere(heirs);
+        return Relisting.everywhere(heirs, hosts);
     }
 
     @Override
@@ -282,37 +256,15 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     private Promise<Void> holdEverywhere(Function<Host, Promise<Void>> hold) {
         requireAdministrator("abandon kernels");
         // The heirs of lost shards are not shards yet.
-        var parts = hosts().liveKernels()
-                .mapToObj(kernel -> hold.apply(hosts().at(kernel)))
-                .toList();
-        return after(parts).allKept(parts);
+        var parts = hosts.askEveryKernel(hold);
+        return hosts.after(parts).allKept(parts);
     }
 
     @Override
     public Promise<Void> forgetLostKeys() {
         requireAdministrator("abandon kernels");
-        var parts = hosts().askEveryShard(Host::forgetLostKeysOfShard);
-        return audited("abandon", "", "forget keys", after(parts).allKept(parts), HostSteps::auditEnd);
-    }
-
-    @Override
-    public Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
-        return relisting().unlistEverywhere(relisted);
-    }
-
-    @Override
-    public Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs) {
-        return relisting().endChangesEverywhere(unlisted, heirs);
-    }
-
-    @Override
-    public Promise<List<String>> changesEnded() {
-        return Promise.of(List.of());
-    }
-
-    @Override
-    public Promise<List<String>> joinNotes(List<Promise<List<String>>> parts) {
-        return Relisting.joined(parts);
+        var parts = hosts.askEveryShard(Host::forgetLostKeysOfShard);
+        return audited("abandon", "", "forget keys", hosts.after(parts).allKept(parts), HostSteps::auditEnd);
     }
 
     @Override
@@ -335,34 +287,39 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     /** What vats and the balancer ask for is not an operator's doing, and is left out. */
     private <T> Promise<T> audited(String action, String subject, String detail, Promise<T> result, AuditStep<T> step) {
-        if (hosts().grant() == null) {
+        if (hosts.grant() == null) {
             return result;
         }
-        var entry = new AuditEntry(now().toEpochMilli(), holder(), action, subject, detail, AuditEntry.STARTED);
-        return step.save(after(result), auditLog().add(entry, uniqueId()), result);
+        var entry = new AuditEntry(hosts.now().toEpochMilli(), holder(), action, subject, detail, AuditEntry.STARTED);
+        return step.save(hosts.after(result), auditLog.add(entry, hosts.uniqueId()), result);
     }
 
     private Promise<List<Directory.Entry>> askShards(PageOfNames page) {
-        var parts = hosts().askEveryShard(
-                        shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
-        return after(parts).mergeEntries(parts, page);
+        var parts =
+                hosts.askEveryShard(shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
+        return hosts.after(parts).mergeEntries(parts, page);
+    }
+
+    private Reach reachOf(String caller) {
+        Installation installation = caller.isEmpty() ? null : installed.get(caller);
+        return new Reach(caller, installation == null ? List.of() : installation.reach());
     }
 
     private void countChange() {
-        changesSent().put("", changeCount() + 1);
+        changesSent.put("", changeCount() + 1);
     }
 
     private long changeCount() {
-        return changesSent().getOrDefault("", 0L);
+        return changesSent.getOrDefault("", 0L);
     }
 
-    final String holder() {
-        return Objects.requireNonNull(hosts().grant(), "only a client can ask this")
+    private String holder() {
+        return Objects.requireNonNull(hosts.grant(), "only a client can ask this")
                 .holder();
     }
 
     private void requireAdministrator(String what) {
-        Grant grant = hosts().grant();
+        Grant grant = hosts.grant();
         if (grant != null && !grant.administer()) {
             throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to administer");
         }

@@ -13,7 +13,7 @@ import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.DeployOptions;
-import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,8 +38,8 @@ record Registry(
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
-        Hosts hosts,
-        Waits waits) {
+        Hosts hosts)
+        implements Calls.OfRegistry, Steps.OfRegistry {
     /**
      * One program. Versions count from one, and zero is none.
      *
@@ -61,12 +61,23 @@ record Registry(
         String digest(int version) {
             return digests.get(version - 1);
         }
+
+        Registration withVersions(int running, int before, int next, boolean isChanging) {
+            return new Registration(digests, running, before, next, isChanging, kernels, reach);
+        }
+
+        Registration withKernel(int kernel) {
+            List<Integer> all = kernels.contains(kernel) ? kernels : append(kernels, kernel);
+            return new Registration(digests, current, previous, staged, changing, all, reach);
+        }
     }
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
 
-    Promise<ProgramInfo> release(
-            String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach, DeployOptions options) {
+    @Override
+    public Promise<ProgramInfo> releaseNow(
+            String name, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> given) {
+        DeployOptions options = given.orElse(DeployOptions.NONE);
         Optional<Schema> schema = check(name, jar, intent, options);
         String digest = Jar.digest(jar);
         Registration before = programs.get(name);
@@ -87,18 +98,24 @@ record Registry(
         return change(name, before, digests, digests.size(), names);
     }
 
+    @Override
+    public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
+        check(program, jar, intent, options.orElse(DeployOptions.NONE));
+        return Promise.done();
+    }
+
     /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if it runs that jar. */
-    Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent, DeployOptions options) {
+    private Optional<Schema> check(String name, byte[] jar, Intent intent, DeployOptions options) {
         String digest = Jar.digest(jar);
         Vouches vouches = new Vouches(options.vouched());
-        if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
+        if (intent == Intent.DEPLOY && programs.get(name) == null) {
             var _ = cache.get(digest, () -> jar).requireDeployable(jar, vouches);
             return Optional.of(past.schemaOf(digest, jar));
         }
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
             return Optional.empty();
-        } else if (intent == FrontDesk.Intent.DEPLOY) {
+        } else if (intent == Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
         }
         Schema saved = past.saved(name);
@@ -108,7 +125,7 @@ record Registry(
         Collection<ObjectType> types =
                 cache.get(digest, () -> jar).requireDeployable(jar, vouches).durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
-        List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
+        List<Upgrade.Problem> problems = upgrade.problems(intent == Intent.UPGRADE_WITH_REMOVALS);
         if (problems.isEmpty() && before.current() < before.digests().size()) {
             problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));
         }
@@ -119,7 +136,7 @@ record Registry(
         return Optional.of(upgrade.merged());
     }
 
-    /** The jars that {@link #revert} would compare if it ran now. */
+    /** The jars that {@link #revertNow} would compare if it ran now. */
     List<byte[]> jarsOfRollback(String name, Optional<Integer> version) {
         Registration at = programs.get(name);
         return at == null
@@ -130,7 +147,8 @@ record Registry(
                         .toList();
     }
 
-    Promise<ProgramInfo> revert(String name, Optional<Integer> version) {
+    @Override
+    public Promise<ProgramInfo> revertNow(String name, Optional<Integer> version) {
         Registration before = settled(name);
         int target = version.orElse(before.previous());
         if (!before.has(target)) {
@@ -151,31 +169,32 @@ record Registry(
         return change(name, before, before.digests(), target, before.reach());
     }
 
-    Promise<ProgramInfo> staged(String name, List<Promise<Void>> pushes) {
+    @Override
+    public Promise<ProgramInfo> staged(String name, List<Promise<Void>> pushes) {
         Registration at = registration(name);
         Optional<Failure> failure = firstFailure(pushes);
         if (failure.isPresent()) {
             // A kernel lacks the new version, so none may switch to it, or run it for calls that the old cannot read.
-            programs.put(
-                    name,
-                    new Registration(at.digests(), at.current(), at.previous(), 0, true, at.kernels(), at.reach()));
-            return waits.after(pushToAll(name, at, false), null)
+            programs.put(name, at.withVersions(at.current(), at.previous(), 0, true));
+            return hosts.after(pushToAll(name, at, false))
                     .unstaged(name, failure.get().getMessage());
         }
         int previous = at.staged() == at.current() ? at.previous() : at.current();
-        programs.put(name, new Registration(at.digests(), at.staged(), previous, 0, true, at.kernels(), at.reach()));
+        programs.put(name, at.withVersions(at.staged(), previous, 0, true));
         List<Promise<Void>> switches = pushToAll(name, at, false);
-        return waits.after(switches, null).switched(name, switches);
+        return hosts.after(switches).switched(name, switches);
     }
 
-    Promise<ProgramInfo> unstaged(String name, String cause) {
+    @Override
+    public Promise<ProgramInfo> unstaged(String name, String cause) {
         endChange(name);
         return Promise.failed(
                 new Refusals.UpgradeRefused("the change did not reach every kernel, so repeat it: " + cause));
     }
 
     /** The version has changed even if this fails, so a plain rollback would now go the other way. */
-    Promise<ProgramInfo> switched(String name, List<Promise<Void>> pushes) {
+    @Override
+    public Promise<ProgramInfo> switched(String name, List<Promise<Void>> pushes) {
         int version = endChange(name).current();
         Optional<Failure> failure = firstFailure(pushes);
         return failure.isEmpty()
@@ -187,8 +206,7 @@ record Registry(
 
     private Registration endChange(String name) {
         Registration at = registration(name);
-        programs.put(
-                name, new Registration(at.digests(), at.current(), at.previous(), 0, false, at.kernels(), at.reach()));
+        programs.put(name, at.withVersions(at.current(), at.previous(), 0, false));
         return at;
     }
 
@@ -200,20 +218,11 @@ record Registry(
                 .findFirst();
     }
 
-    Promise<Void> subscribe(String name, int kernel) {
+    @Override
+    public Promise<Void> subscribeNow(String name, int kernel) {
         Registration at = registration(name);
         if (!at.kernels().contains(kernel)) {
-            List<Integer> kernels = append(at.kernels(), kernel);
-            programs.put(
-                    name,
-                    new Registration(
-                            at.digests(),
-                            at.current(),
-                            at.previous(),
-                            at.staged(),
-                            at.changing(),
-                            kernels,
-                            at.reach()));
+            programs.put(name, at.withKernel(kernel));
         }
         return push(name, kernel, true);
     }
@@ -245,7 +254,7 @@ record Registry(
                 .doubtful()
                 .ifPresent(names ->
                         inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
-        List<Integer> kernels = at.kernels().contains(kernel) ? at.kernels() : append(at.kernels(), kernel);
+        List<Integer> kernels = at.withKernel(kernel).kernels();
         programs.put(
                 name,
                 new Registration(digests, current, at.previous(), at.staged(), at.changing(), kernels, at.reach()));
@@ -256,12 +265,20 @@ record Registry(
     }
 
     /** Follows {@link #inherit}, with all that the lost versions could have saved. */
-    void inheritHistory(String name, Schema history) {
+    @Override
+    public Promise<List<String>> inheritHistory(String name, Schema history) {
         Schema known = schemas.get(name);
         if (known != null) {
             schemas.put(name, known.inheriting(history));
             histories.put(name, history);
         }
+        return Promise.of(List.of());
+    }
+
+    @Override
+    public Promise<Void> keepHistory(String program, Schema history) {
+        histories.put(program, history);
+        return Promise.done();
     }
 
     AdoptedClasses classesOf(ProgramInfo program) {
@@ -270,10 +287,11 @@ record Registry(
                 program.name(), cache.get(digest, () -> jar(digest).getFirst()).durableTypes());
     }
 
-    List<ProgramInfo> list() {
-        return programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
+    @Override
+    public Promise<List<ProgramInfo>> listProgramsOfShard() {
+        return Promise.of(programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
                 .map(row -> info(row.key()).get())
-                .toList();
+                .toList());
     }
 
     private Promise<ProgramInfo> change(
@@ -282,7 +300,7 @@ record Registry(
                 name,
                 new Registration(digests, before.current(), before.previous(), target, true, before.kernels(), reach));
         List<Promise<Void>> pushes = pushToAll(name, before, true);
-        return waits.after(pushes, null).staged(name, pushes);
+        return hosts.after(pushes).staged(name, pushes);
     }
 
     /** Each push is a turn of its own, so that no turn holds a jar for every kernel. */
@@ -291,7 +309,8 @@ record Registry(
         return liveKernels(at).map(kernel -> self.push(name, kernel, withJars)).toList();
     }
 
-    Promise<Void> push(String name, int kernel, boolean withJars) {
+    @Override
+    public Promise<Void> push(String name, int kernel, boolean withJars) {
         Registration at = registration(name);
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
@@ -308,7 +327,7 @@ record Registry(
         sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
         staged.ifPresent(
                 digest -> sent.add(host.install(name, current, staged, at.reach(), jar(digest), doubtful(name, at))));
-        return sent.size() == 1 ? sent.getFirst() : waits.after(sent, null).allKept(sent);
+        return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
     }
 
     private List<byte[]> jar(String digest) {

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -25,49 +27,41 @@ import java.util.stream.IntStream;
 record Relisting(
         Table<String, Shard.Listing> vats,
         Table<String, Installation> installed,
-        Table<String, byte[]> jars,
-        Table<String, Schema> histories,
-        Hosts hosts,
-        Waits waits) {
+        Registry registry,
+        LostKeys lostKeys,
+        Hosts hosts)
+        implements Calls.OfRelisting, Steps.OfRelisting {
     /** How often a step that waits for the last repair looks again. */
     static final Duration REPAIR_POLL = Duration.ofSeconds(1);
 
     private static final int STEP_ROWS = 100;
     private static final int MOST_PROGRAMS = 10_000;
 
-    Promise<List<String>> everywhere(List<Integer> heirs) {
-        List<Promise<List<String>>> parts = new ArrayList<>();
-        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.relistOwn(heirs)));
-        Promise<List<String>> relisted = join(parts);
-        Promise<List<String>> unlisted = waits.after(relisted).unlistEverywhere(relisted);
-        return waits.after(unlisted).endChangesEverywhere(unlisted, heirs);
+    static Promise<List<String>> everywhere(List<Integer> heirs, Hosts hosts) {
+        List<Promise<List<String>>> parts = hosts.askEveryKernel(host -> host.relistOwn(heirs));
+        Promise<List<String>> relisted = hosts.after(parts).joinNotes(parts);
+        Promise<List<String>> unlisted = hosts.after(relisted).unlistEverywhere(relisted);
+        return hosts.after(unlisted).endChangesEverywhere(unlisted, heirs);
     }
 
     /** This comes after all names. A listing that names a lost kernel may be all that keeps alive the root of a vat that has left it. */
-    Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
-        if (!relisted.succeeded()) {
-            return relisted;
-        }
-        List<Promise<List<String>>> parts = new ArrayList<>(List.of(relisted));
-        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.unlistLost("")));
-        return join(parts);
+    @Override
+    public Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
+        return thenEverywhere(relisted, host -> host.unlistLost(""));
     }
 
     /** An heir knows a program's version only once every kernel has told it. */
-    Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs) {
-        if (!unlisted.succeeded()) {
-            return unlisted;
-        }
-        List<Promise<List<String>>> parts = new ArrayList<>(List.of(unlisted));
-        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.endLostChanges(heirs)));
-        return join(parts);
+    @Override
+    public Promise<List<String>> endChangesEverywhere(Promise<List<String>> unlisted, List<Integer> heirs) {
+        return thenEverywhere(unlisted, host -> host.endLostChanges(heirs));
     }
 
     /**
      * Fetches each program again whose shard was lost in the middle of a change. This kernel then switches if another has,
      * and otherwise drops the staged version. A jar that no longer loads must not stop the repairs.
      */
-    Promise<List<String>> endLostChanges(List<Integer> heirs) {
+    @Override
+    public Promise<List<String>> endLostChanges(List<Integer> heirs) {
         List<Promise<Void>> fetches = new ArrayList<>();
         for (Table.Row<String, Installation> program :
                 installed.read(installed.all(), MOST_PROGRAMS).rows()) {
@@ -84,12 +78,12 @@ record Relisting(
                     .distinct()
                     .forEach(heir -> fetches.add(hosts.at(heir).prepareForAdopted(adopter)));
         }
-        return fetches.isEmpty()
-                ? Promise.of(List.of())
-                : waits.after(fetches, null).changesEnded();
+        return fetches.isEmpty() ? Promise.of(List.of()) : hosts.after(fetches).changesEnded();
     }
 
-    Promise<List<String>> own(List<Integer> heirs) {
+    @Override
+    public Promise<List<String>> relistOwn(List<Integer> heirs) {
+        lostKeys.start();
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
         for (Table.Row<String, Installation> program :
@@ -102,7 +96,8 @@ record Relisting(
         return join(parts);
     }
 
-    Promise<List<String>> vats(List<Integer> heirs, long afterId) {
+    @Override
+    public Promise<List<String>> relistVats(List<Integer> heirs, long afterId) {
         List<Resident> page = hosts.scope().delivery().residents(afterId, STEP_ROWS);
         List<Promise<List<String>>> parts = new ArrayList<>();
         for (Resident resident : page) {
@@ -126,17 +121,21 @@ record Relisting(
         return join(parts);
     }
 
-    Promise<List<String>> program(String name, int heir) {
+    @Override
+    public Promise<List<String>> relistProgram(String name, int heir) {
         Installation installation = Objects.requireNonNull(installed.get(name));
-        byte[] jar = Objects.requireNonNull(jars.get(installation.current()));
+        byte[] jar = Objects.requireNonNull(registry.jars().get(installation.current()));
         Promise<List<String>> program = hosts.at(heir).inheritProgram(name, hosts.ownKernel(), installation, jar);
-        Schema history = histories.get(name);
+        Schema history = registry.histories().get(name);
         return history == null ? program : join(List.of(program, hosts.at(heir).inheritHistory(name, history)));
     }
 
     /** At the heir, which has the reach of the first kernel to tell it of the program. A lost change may have got to only some. */
-    Promise<List<String>> alignReach(
-            String name, int kernel, Installation theirs, List<String> reach, List<String> notes) {
+    @Override
+    public Promise<List<String>> inheritProgram(String name, int kernel, Installation theirs, byte[] jar) {
+        List<String> notes = registry.inherit(name, kernel, theirs, jar);
+        List<String> reach =
+                Objects.requireNonNull(registry.programs().get(name)).reach();
         if (theirs.reach().equals(reach)) {
             return Promise.of(notes);
         }
@@ -147,11 +146,12 @@ record Relisting(
         return join(List.of(
                 Promise.of(notes),
                 Promise.of(List.of(note)),
-                waits.after(aligned).changesEnded()));
+                hosts.after(aligned).changesEnded()));
     }
 
     /** Frees the names of the vats that were lost. */
-    Promise<List<String>> unlistLost(String from) {
+    @Override
+    public Promise<List<String>> unlistLost(String from) {
         Table.Page<String, Shard.Listing> page = vats.read(vats.range(from, null), STEP_ROWS);
         for (Table.Row<String, Shard.Listing> row : page.rows()) {
             long root = hosts.nameOf(row.value().root());
@@ -165,8 +165,11 @@ record Relisting(
     }
 
     /** Two vats have one name if the order to end the older was lost. Nothing says which that is. */
-    Promise<List<String>> inheritVat(String name, Shard.Listing listing) {
-        long root = hosts.nameOf(listing.root());
+    @Override
+    public Promise<List<String>> inheritVat(String name, Remote vat, String program, String className, int kernel) {
+        var listing =
+                new Shard.Listing(vat, program, className, Optional.of(Relocation.Tie.UNKNOWN), Optional.of(kernel));
+        long root = hosts.nameOf(vat);
         Shard.Listing rival = vats.get(name);
         if (rival == null || hosts.topology().isAbandoned(hosts.kernelOf(rival))) {
             vats.put(name, listing);
@@ -183,14 +186,28 @@ record Relisting(
         return Promise.of(List.of());
     }
 
-    static Promise<List<String>> joined(List<Promise<List<String>>> parts) {
+    @Override
+    public Promise<List<String>> joinNotes(List<Promise<List<String>>> parts) {
         return Promise.of(parts.stream().flatMap(part -> part.get().stream()).toList());
     }
 
+    @Override
+    public Promise<List<String>> changesEnded() {
+        return Promise.of(List.of());
+    }
+
+    private Promise<List<String>> thenEverywhere(
+            Promise<List<String>> last, Function<Host, Promise<List<String>>> next) {
+        if (!last.succeeded()) {
+            return last;
+        }
+        List<Promise<List<String>>> parts = new ArrayList<>(List.of(last));
+        parts.addAll(hosts.askEveryKernel(next));
+        return join(parts);
+    }
+
     private Promise<List<String>> join(List<Promise<List<String>>> parts) {
-        return parts.isEmpty()
-                ? Promise.of(List.of())
-                : waits.after(parts, null).joinNotes(parts);
+        return parts.isEmpty() ? Promise.of(List.of()) : hosts.after(parts).joinNotes(parts);
     }
 
     /** If it has moved here, its last kernel may have been lost before its shard heard of that. */

@@ -7,14 +7,13 @@ import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Act;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * Moves the vats whose names are in one shard. It has the target fetch the program, has the source's kernel move the vat, and
  * records the new kernel. Lookups go on meanwhile. Another move, an end, and the making of a vat beside it wait.
  */
-record Relocation(Shard shard, Hosts hosts, Waits waits) {
+record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps.OfRelocation {
     /** What keeps a vat in its kernel. */
     enum Tie {
         NONE(""),
@@ -33,18 +32,20 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     /** It takes its place among the requests about the name by looking that up. */
-    Promise<Directory.Entry> request(Move move, Reach reach) {
+    @Override
+    public Promise<Directory.Entry> relocate(Move move, Reach reach) {
         Promise<Remote> root = Promise.of(shard.find(move.name(), reach));
-        return waits.after(root).startMove(move, root);
+        return hosts.after(root).startMove(move, root);
     }
 
-    Promise<Directory.Entry> start(Move move, Promise<Remote> root) {
+    @Override
+    public Promise<Directory.Entry> startMove(Move move, Promise<Remote> root) {
         Remote earlier = shard.changeOf(move.name());
         if (earlier != null && move.authority() == Move.Authority.BALANCING) {
             // It will be asked for again. If these waited, an end would wait for each of them to fail in turn.
             throw new Refusals.MoveFailed("it is being moved or ended");
         } else if (earlier != null) {
-            return waits.after(earlier).startMove(move, root);
+            return hosts.after(earlier).startMove(move, root);
         }
         Shard.Listing vat = shard.vats().get(move.name());
         if (vat == null || !root.succeeded() || hosts.nameOf(root.get()) != hosts.nameOf(vat.root())) {
@@ -68,26 +69,27 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         Promise<Void> prepared = adopter != null
                 ? hosts.at(target).prepareForAdopted(adopter)
                 : hosts.at(target).prepareFor(vat.program());
-        Promise<Directory.Entry> result =
-                waits.after(List.of(prepared), PATIENCE).sendVat(move.name(), target, prepared);
+        Promise<Directory.Entry> result = hosts.within(PATIENCE, prepared).sendVat(move.name(), target, prepared);
         shard.moves().put(move.name(), result);
         return result;
     }
 
-    Promise<Directory.Entry> send(String name, int target, Promise<Void> prepared) {
+    @Override
+    public Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared) {
         if (!prepared.isSettled()) {
             String why = "kernel " + target + " does not answer, or cannot get the vat's program";
-            return finish(name, target, Promise.failed(new Refusals.MoveFailed(why)));
+            return finishMove(name, target, Promise.failed(new Refusals.MoveFailed(why)));
         }
         if (!prepared.succeeded() || !shard.vats().containsKey(name)) {
-            return finish(name, target, prepared);
+            return finishMove(name, target, prepared);
         }
         Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
         Promise<Void> moved = hosts.at(hosts.kernelOf(vat)).dispatch(vat.root(), target);
-        return waits.after(moved).finishMove(name, target, moved);
+        return hosts.after(moved).finishMove(name, target, moved);
     }
 
-    Promise<Directory.Entry> finish(String name, int target, Promise<Void> moved) {
+    @Override
+    public Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved) {
         shard.moves().remove(name);
         if (!moved.succeeded()) {
             return Promise.failed(moved.failure().orElseThrow());

@@ -20,7 +20,8 @@ record SchemaHistory(
         Table<String, byte[]> jars,
         ProgramCache cache,
         Loading loading,
-        Waits waits) {
+        Hosts hosts)
+        implements Steps.OfSchemaHistory {
     Schema saved(String name) {
         return Objects.requireNonNull(schemas.get(name));
     }
@@ -36,7 +37,8 @@ record SchemaHistory(
      *
      * @param earlier of the versions before this one
      */
-    Promise<Void> addVersion(String name, int version, Schema earlier) {
+    @Override
+    public Promise<Void> addVersion(String name, int version, Schema earlier) {
         Schema saved = saved(name);
         if (saved.isComplete()) {
             return Promise.done();
@@ -66,7 +68,7 @@ record SchemaHistory(
     }
 
     private Promise<Void> onceLoaded(String name, Registration at, int version, Schema earlier) {
-        return waits.after(loading.start(List.of(jar(at.digest(version))), List.of()))
+        return hosts.after(loading.start(List.of(jar(at.digest(version))), List.of()))
                 .addVersion(name, version, earlier);
     }
 

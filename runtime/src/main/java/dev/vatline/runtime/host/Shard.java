@@ -2,6 +2,7 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
@@ -28,8 +29,8 @@ record Shard(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
-        Hosts hosts,
-        Waits waits) {
+        Hosts hosts)
+        implements Calls.OfShard, Steps.OfShard {
     /**
      * One name.
      *
@@ -55,22 +56,34 @@ record Shard(
 
     private static final int NOWHERE = -1;
 
-    Remote find(String name, Reach reach) {
+    @Override
+    public Remote find(String name, Reach reach) {
         return inOrder(name, () -> findNow(name, reach), steps -> steps.findNow(name, reach));
     }
 
-    Remote findNow(String name, Reach reach) {
+    @Override
+    public Remote findNow(String name, Reach reach) {
         return listing(name, reach).root();
     }
 
-    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+    @Override
+    public Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
         return inOrder(
                 order.name(),
                 () -> registerNow(order, mayExist, reach, beside),
                 steps -> steps.registerNow(order, mayExist, reach, beside));
     }
 
-    Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+    @Override
+    public Remote registerAdopted(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        if (hosts.adopter() == null && !vats.containsKey(order.name())) {
+            throw new Refusal("the blueprint names no program: deploy its class, and choose that with fromProgram");
+        }
+        return register(order, mayExist, reach, beside);
+    }
+
+    @Override
+    public Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
         if (vats.containsKey(order.name())) {
             if (mayExist) {
                 return findNow(order.name(), reach);
@@ -85,7 +98,7 @@ record Shard(
                 ? buildBeside(order, beside)
                 : hosts.chosenFor(order).build(order);
         // The creator hears through this step, so that after a failure it finds the name free.
-        Remote root = waits.after(built).registered(order.name(), Promise.of(built));
+        Remote root = hosts.after(built).registered(order.name(), Promise.of(built));
         Relocation.Tie tie = order.beside().isPresent()
                 ? Relocation.Tie.NEIGHBOUR
                 : order.kernel().isPresent() ? Relocation.Tie.KERNEL : Relocation.Tie.NONE;
@@ -95,7 +108,8 @@ record Shard(
         return root;
     }
 
-    Remote registered(String name, Promise<Remote> built) {
+    @Override
+    public Remote registered(String name, Promise<Remote> built) {
         neighbours.remove(name);
         if (!built.succeeded()) {
             vats.remove(name);
@@ -105,36 +119,39 @@ record Shard(
         return built.get();
     }
 
-    Promise<Void> unregister(String name, Reach reach) {
+    @Override
+    public Promise<Void> unregister(String name, Reach reach) {
         Remote ahead = ahead(name);
         return ahead == null
                 ? queue(name, unregisterBuilt(name, reach))
                 : enqueue(name, ahead, steps -> steps.unregisterBuilt(name, reach));
     }
 
-    Promise<Void> unregisterBuilt(String name, Reach reach) {
+    @Override
+    public Promise<Void> unregisterBuilt(String name, Reach reach) {
         if (hosts.topology().isRepairing()) {
             // The listing may name a kernel that the vat has left, and relisting could put an ended vat's name back.
-            return waits.after(Relisting.REPAIR_POLL).unregisterBuilt(name, reach);
+            return hosts.after(Relisting.REPAIR_POLL).unregisterBuilt(name, reach);
         }
         Remote root = findNow(name, reach);
         // Only a step that format 1 saved, which is in no queue, can find this.
         if (!isBuilt(root)) {
-            return waits.after(root).unregisterBuilt(name, reach);
+            return hosts.after(root).unregisterBuilt(name, reach);
         }
         Remote change = changeOf(name);
         if (change != null) {
-            return waits.after(change).unregisterBuilt(name, reach);
+            return hosts.after(change).unregisterBuilt(name, reach);
         }
         Promise<Void> demolished =
                 hosts.at(hosts.kernelOf(listing(name, reach))).demolish(root);
-        Promise<Void> result = waits.after(demolished).unregistered(name, demolished);
+        Promise<Void> result = hosts.after(demolished).unregistered(name, demolished);
         ends.put(name, result);
         return result;
     }
 
     /** A vat that has not ended keeps its name, or nobody could end it later. */
-    Promise<Void> unregistered(String name, Promise<Void> demolished) {
+    @Override
+    public Promise<Void> unregistered(String name, Promise<Void> demolished) {
         ends.remove(name);
         if (demolished.succeeded()) {
             vats.remove(name);
@@ -156,11 +173,22 @@ record Shard(
         return inOrder(name, () -> describeNow(name), steps -> steps.describeNow(name));
     }
 
-    Promise<List<Directory.Entry>> describeNow(String name) {
+    @Override
+    public Promise<List<Directory.Entry>> describeNow(String name) {
         return Promise.of(Stream.ofNullable(vats.get(name))
                 .filter(vat -> isBuilt(vat.root()))
                 .map(vat -> entry(name, vat))
                 .toList());
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach) {
+        return goOnListing(ShardListing.start(prefix, after, limit, reach));
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> goOnListing(ShardListing listing) {
+        return listing.finish(this);
     }
 
     Directory.Entry entry(String name, Listing vat) {
@@ -169,13 +197,15 @@ record Shard(
                 name, hosts.programOf(vat.program()), vat.className(), kernel, hosts.regionOf(kernel));
     }
 
-    Promise<Integer> locate(String name) {
+    @Override
+    public Promise<Integer> locate(String name) {
         Promise<List<Directory.Entry>> entry = describe(name);
-        return entry.isSettled() ? located(entry) : waits.after(entry).located(entry);
+        return entry.isSettled() ? located(entry) : hosts.after(entry).located(entry);
     }
 
     /** A vat is about to be made beside this one, which from now on stays where it is, or where it is going. */
-    Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
+    @Override
+    public Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
         if (!entry.succeeded() || entry.get().isEmpty()) {
             return Promise.of(NOWHERE);
         }
@@ -183,7 +213,7 @@ record Shard(
         Remote change = changeOf(name);
         Listing vat = vats.get(name);
         if (change != null) {
-            return waits.after(change).located(entry);
+            return hosts.after(change).located(entry);
         } else if (vat == null || !isBuilt(vat.root())) {
             return Promise.of(entry.get().getFirst().kernel());
         }
@@ -206,7 +236,8 @@ record Shard(
         return hosts.at(kernel.get()).build(order);
     }
 
-    void leftQueue(String name) {
+    @Override
+    public void leftQueue(String name) {
         Remote last = queues.get(name);
         if (last != null && Promise.of(last).isSettled()) {
             queues.remove(name);
@@ -230,13 +261,13 @@ record Shard(
     }
 
     private <R extends Remote> R enqueue(String name, Remote ahead, Function<HostSteps, R> later) {
-        return queue(name, later.apply(waits.after(ahead)));
+        return queue(name, later.apply(hosts.after(ahead)));
     }
 
     /** Has later requests about a name wait for this result. */
     private <R extends Remote> R queue(String name, R result) {
         queues.put(name, result);
-        waits.after(result).leftQueue(name);
+        hosts.after(result).leftQueue(name);
         return result;
     }
 

@@ -36,7 +36,7 @@ record ShardListing(
 
     Promise<List<Directory.Entry>> finish(Shard shard) {
         if (!awaited.stream().allMatch(Promise::isSettled)) {
-            return shard.waits().after(awaited, null).goOnListing(this);
+            return shard.hosts().after(awaited).goOnListing(this);
         }
         var listing = new ShardListing(prefix, after, limit, reach, entries(), List.of());
         if (!awaited.isEmpty() && listing.lacksNames()) {

@@ -80,6 +80,11 @@ final class LiveObject {
         return exported;
     }
 
+    /** For a host, which does not implement its interface itself. */
+    void exportParts(RemoteType remote) {
+        exported = remote;
+    }
+
     /** A creator's choice of interface counts only if the class has several. */
     void exportAtBirth() {
         if (RemoteType.implementedBy(type.type()).size() < 2) {

@@ -226,7 +226,8 @@ public final class ObjectType {
             return null;
         }
         Class<?> declared = Shapes.erasure(steps);
-        if (declared.isInterface() && declared.isAssignableFrom(type)) {
+        if (declared.isInterface()
+                && (declared.isAssignableFrom(type) || TurnRunner.InParts.class.isAssignableFrom(type))) {
             if (Remote.class.isAssignableFrom(declared)) {
                 throw ValueException.unsupported(declared.getSimpleName() + " lists steps, so it cannot extend Remote");
             }

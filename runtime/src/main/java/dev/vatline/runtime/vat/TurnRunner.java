@@ -14,6 +14,7 @@ import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
+import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
@@ -21,7 +22,7 @@ import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class TurnRunner {
 
     /** The name of the loader of a deployed program's libraries. */
     public static final String LIBRARY_LOADER = "vat-library";
+
+    /** Marks a host's class, which leaves its methods and steps to its parts. No program can see this. */
+    public interface InParts {}
 
     /** How far the turn got. */
     public enum Progress {
@@ -63,17 +67,22 @@ public final class TurnRunner {
         return guarded(directories, () -> {
             Value state = Objects.requireNonNull(delivery.state());
             LiveObject object = readSaved(state, () -> SavedState.read(state, delivery.object(), code, scope));
-            return deliver(object, state);
+            return deliver(object, state, null);
         });
     }
 
-    /** Runs a host, which has no saved fields. {@code prepare} gives it what it needs for the turn. */
-    public <H> Turn runHost(Class<H> type, Consumer<H> prepare, Function<TurnScope, Directory> directories) {
+    /** Runs a host, which has no saved fields. {@code parts} finds what runs each method in its place. */
+    public <H extends InParts> Turn runHost(
+            Class<H> type,
+            Class<?> remote,
+            BiFunction<H, RemoteMethod, Object> parts,
+            Function<TurnScope, Directory> directories) {
         return guarded(directories, () -> {
             LiveObject object = new LiveObject(delivery.object(), ObjectType.of(type), null);
             object.restore(scope);
-            prepare.accept(type.cast(object.instance()));
-            return deliver(object, SavedState.write(object, code, scope));
+            object.exportParts(RemoteType.of(remote));
+            H host = type.cast(object.instance());
+            return deliver(object, SavedState.write(object, code, scope), method -> parts.apply(host, method));
         });
     }
 
@@ -108,7 +117,7 @@ public final class TurnRunner {
         }
     }
 
-    private Turn deliver(LiveObject object, Value state) {
+    private Turn deliver(LiveObject object, Value state, @Nullable Function<RemoteMethod, Object> parts) {
         scope.begin(object);
         RemoteType.Call call =
                 delivery.isContinuation() ? readSaved(delivery.message(), () -> read(object)) : read(object);
@@ -117,7 +126,8 @@ public final class TurnRunner {
         progress = Progress.STARTED;
         scope.running(call.method().label());
         boolean isBorn = object.isBorn();
-        Object result = call.method().invoke(isBorn ? object.instance() : null, call.arguments());
+        Object receiver = parts != null ? parts.apply(call.method()) : isBorn ? object.instance() : null;
+        Object result = call.method().invoke(receiver, call.arguments());
         if (!isBorn && (result == null || !object.is(result))) {
             throw ValueException.unsupported("the constructor of a vat's first object made another "
                     + object.type().type().getSimpleName() + " before it called super(): make that one afterwards");

@@ -1,0 +1,64 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.runtime.program.Jar;
+import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.values.directory.ProgramInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Has the requests about a program wait until their jars are loaded, and then gives them to the {@link Registry} in order. */
+record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hosts)
+        implements Calls.OfReleases, Steps.OfReleases {
+    @Override
+    public Promise<ProgramInfo> release(
+            String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
+        byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
+        Promise<ProgramInfo> released =
+                whenReady(program, stored, steps -> steps.releaseNow(program, stored, intent, reach, options));
+        return options.orElse(DeployOptions.NONE).adopts()
+                ? hosts.after(released).adoptReleased(released)
+                : released;
+    }
+
+    @Override
+    public Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
+        byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
+        return whenReady(program, stored, steps -> steps.checkReleaseNow(program, stored, intent, options));
+    }
+
+    @Override
+    public Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released) {
+        return released.succeeded() ? adopting.start(registry.classesOf(released.get()), released.get()) : released;
+    }
+
+    @Override
+    public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
+        return loading.whenLoaded(
+                program,
+                registry.jarsOfRollback(program, version),
+                List.of(),
+                steps -> steps.revertNow(program, version));
+    }
+
+    @Override
+    public Promise<Void> subscribe(String program, int kernel) {
+        return loading.inTurn(
+                program, () -> registry.subscribeNow(program, kernel), steps -> steps.subscribeNow(program, kernel));
+    }
+
+    private byte[] toStore(String program, byte[] jar, DeployOptions options) {
+        if (options.adopts()) {
+            adopting.requireNoRival(program);
+        }
+        return Jar.toStore(jar, options.trusted());
+    }
+
+    /** Saves a step that runs once a jar can be checked. */
+    private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
+        loading.cache().checkAhead(jar);
+        return loading.whenLoaded(program, List.of(jar), registry.past().complete(program), step);
+    }
+}
