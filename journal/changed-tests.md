@@ -461,6 +461,7 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | Test | Change | Verdict |
 |---|---|---|
 | `VatMover` | It accepted any kernel once its target was retired or abandoned. A move must now end in its target, or in the heir that some node's map named meanwhile | Stricter |
+| `SimulatedSalvage.abandon` | It chose by the map alone, and so left out a kernel that was lost as it left its region: 2 of 120 runs were refused for ever. It now chooses as the command does. `LossWhileSpreadingTest` still demands the refusal of the shorter list | As strict |
 | `RetiringOperator` | It also reopens kernels, and retires them out of regions that may be lost | Stricter |
 | `RetirementTest`, `MapInTwoRegionsTest`, `PlacementTest`, `LossOfARetiringKernelTest`, the audit's `retire` | They wait for a kernel to be closed and in its heir's region, and not for it to be gone. An old session stays in it | As strict |
 | `SpreadRetirementTest` | A lost region's kernels are retired before its nodes are drained. A kernel that is reopened stays in its new region | The stated behaviour |

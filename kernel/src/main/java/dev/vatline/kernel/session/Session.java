@@ -32,7 +32,7 @@ public final class Session {
 
     long nextLease;
 
-    /** The kernel's number that this incarnation puts in the names that it makes. It stays when that kernel is merged into another. */
+    /** The kernel's number that this incarnation puts in the names that it makes. It is an alias if format 3 merged that kernel since. */
     int maker;
 
     long lastSerial;

@@ -8,6 +8,9 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -47,6 +50,20 @@ class SavedMergesTest {
     void theHeirFinishesTheWorkOfKernelsThatWereMerged(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-merged", data);
         finishWork(data, 1);
+    }
+
+    /** Its fence would otherwise name frames on the link to the heir, and be read as if they had gone to the merged kernel. */
+    @Test
+    void aHandleHasTheHeirAsItsHomeOnceItIsUsed(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-merged", data);
+        try (var cluster = SavedCluster.lone(KERNELS, data, OPENED);
+                Client client = cluster.client(options -> options.onKernel(1))) {
+            cluster.settle();
+            assertThat(homesOfPromisesHeldIn(2, cluster)).contains(3).doesNotContain(1);
+            client.lookup("bob", Clerk.class).dictate(client.lookup("ann", Clerk.class), "second");
+            cluster.settle();
+            assertThat(homesOfPromisesHeldIn(2, cluster)).contains(1);
+        }
     }
 
     @Test
@@ -217,6 +234,16 @@ class SavedMergesTest {
         assertThat(client.await(frank.lines())).containsExactly("forwarded", "forwarded later", "held is number 2");
         assertThat(client.await(clerks.apply("bob").lines()))
                 .containsExactlyInAnyOrder("first is number 0", "second is number 1");
+    }
+
+    private static List<Integer> homesOfPromisesHeldIn(int kernel, SavedCluster cluster) {
+        return cluster.drivers()
+                .filter(driver -> driver.id() == kernel)
+                .flatMap(driver -> driver.kernel().examine(Query.of(Range.all(Space.ENTRIES))).facts().stream())
+                .map(Fact.Holding.class::cast)
+                .filter(Fact.Holding::isUnresolved)
+                .map(Fact.Holding::home)
+                .toList();
     }
 
     private static World restore() {
