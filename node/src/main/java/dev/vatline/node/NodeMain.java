@@ -4,6 +4,7 @@ import dev.vatline.log.CheckpointTrial;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
+import dev.vatline.node.migration.FolderCheck;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ public final class NodeMain {
     public static void run(NodeConfig config) {
         LastResort resort = new LastResort();
         Thread.setDefaultUncaughtExceptionHandler(resort);
+        // Before the trial, which writes in the folder.
+        FolderCheck.require(config.data(), config.founding()).forEach(LOG::info);
         CheckpointTrial trial = CheckpointTrial.start(config.data());
         try (NodeProcess process = NodeProcess.start(config, resort)) {
             Runtime.getRuntime().addShutdownHook(new Thread(resort.before(process::close), "vatline-stop"));

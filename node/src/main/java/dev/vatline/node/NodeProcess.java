@@ -6,7 +6,6 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
 import dev.vatline.node.load.Cpu;
-import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.telemetry.Usage;
@@ -119,7 +118,6 @@ public final class NodeProcess implements AutoCloseable {
         JdkFiles.read();
         Tls tls = config.readTls();
         Charter founding = config.founding();
-        FolderCheck.require(config.data(), founding).forEach(LOG::info);
         DataFolder folder = openData(config);
         try {
             NodeProcess process = new NodeProcess(config, tls, folder, resort);
