@@ -34,12 +34,9 @@ public record Signature(List<Parameter> parameters, String code, boolean isLates
         return position < parameters.size() ? parameters.get(position).names : Set.of();
     }
 
-    /** Whether a message that was written for the earlier one could be read with no error. */
+    /** Whether a message for the earlier one has enough arguments. Types prove nothing: a small long is read as an int. */
     boolean accepts(Signature earlier) {
-        return positions()
-                .allMatch(position -> position < earlier.parameters.size()
-                        ? fits(earlier, position, position)
-                        : parameters.get(position).type.endsWith("?"));
+        return parameters.stream().skip(earlier.parameters.size()).allMatch(added -> added.type.endsWith("?"));
     }
 
     /** Whether two parameters could have changed places since the earlier one, for all that their names and types show. */

@@ -90,6 +90,25 @@ class ParameterOrderTest {
                 .isEmpty();
     }
 
+    /** No other check compares constructors' types, and a small number is read as any kind of integer. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A(long cents, int fee) {}                    | A(int fee, long cents) {}                    | 1
+            A(long cents, Long fee) {}                   | A(Long fee, long cents) {}                   | 1
+            A(long cents, long fee) {}                   | A(int fee, int cents) {}                     | 1
+            A(String id, Month due) {}                   | A(Month due, String id) {}                   | 1
+            A(long cents, int fee) {} A(String id) {}    | A(int fee, long cents) {} A(String id) {}    | 1
+            A(long cents, int fee) {}                    | A(int cents, long fee) {}                    | 0
+            A(long fee) {} A(long cents, long fee) {}    | A(long fee) {} A(long cents, long fee) {} int more; | 0
+            A(long fee) {}                               | A(long fee) {} A(long cents, long fee) {}    | 0
+            A(long fee) {} A(String id, long fee) {}     | A(long fee) {}                               | 0
+            A(int fee) {} A(int cents, int fee) {}       | A(int fee) {} A(long cents, long fee) {}     | 0
+            """)
+    void constructorsAreRefusedOnlyIfTheirParametersMove(String before, String after, int problems) {
+        Versions app = new Versions(Versions.source("A() {} " + before, "", "0"));
+        assertThat(app.upgrade(Versions.source("A() {} " + after, "", "0"))).hasSize(problems);
+    }
+
     @Test
     void aStepThatWasRemovedCannotReturnWithItsParametersSwapped() {
         Versions app = new Versions(STEP.formatted(FIRST, "cents"));
