@@ -492,3 +492,7 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 
 `ClocksTest.aSingleReplicaThatFindsNoPeerStartsByItsOwnClock` demanded what fired timers early, and now demands the wait. `aSingleReplicaThatStartsByAWrongClockKeepsItsKeysAndSessions` now needs most clocks to be wrong for such a start, and checks the same.
 In `MovesTest.anOldCopyThatHasRunAheadIsReplacedAndNotExtended`, the copy that is cut off can no longer serve. The test waits for it to lead instead, and checks that its term is ahead.
+
+## Migrations that overwrite
+
+Two cases of `FirstValuesTest` had a migration overwrite a field that was beside their point, which is now refused too. They add to it instead. `SleepingObjectsTest.aMigrationCannotTakeAFieldThatNoVersionSaved` demands both refusals.

@@ -18,6 +18,8 @@ Reading the table of local variables as well covers jars that were compiled with
 Names prove nothing where they are missing, or where two parameters of one type are both renamed. Unchanged code is then the proof, and failing that the deployer's word.
 The fingerprint that keys use would not do: it leaves out the program's own names, so swapping the parameters together with a record's components gives the same one. This one keeps the names.
 
+At first, names were compared only if each old type could widen to the new one. But a constructor's `(long cents, int fee)` reads well as `(int fee, long cents)`, so types now excuse nothing.
+
 `--vouch` names one method, and not the whole jar as `--allow-removals` does, because a flag that covers everything ends up in a deployment script.
 
 Other values that are matched by position: a blueprint's arguments, which follow the same rule, and the components of a table's key, whose names were already compared. Records, constants and cases are saved by name.
@@ -40,7 +42,10 @@ each narrowed the guess. Now the place does not matter. An assignment runs for a
 The price is that `Instant since = now();` and `long limit = 2 * held;` need a migration, which they did not as initializers. Running every such assignment would keep those, and would give `opened = now()` in a constructor the day of the upgrade.
 Random values and `uniqueId()` still run, since a late one is as good as an early one. A field that is set from a parameter cannot be an initializer, so its rule is unchanged.
 
-A turn sees one class at a time. So an initializer that asks the time through another class is refused at an upgrade, but still runs if an earlier release accepted it.
+Whether an initializer asks the time through another class is decided as its class is loaded, so the upgrade's check and the turn agree. At first only the check followed other classes, and never a library's.
+
+The refusal led to a loss of its own. It asks for a migration that assigns the field, and `since = now();` there overwrote what the other objects had saved. Parking such objects would stop deployed migrations that mean it.
+So an upgrade is refused if a migration newly begins by assigning a saved field, and does not take it. Checking only fields that an upgrade added would miss adopted objects, and an assignment that is copied into the next migration.
 
 ## Schemas of earlier releases
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,14 +74,19 @@ public final class Initializers {
 
     private Initializers() {}
 
-    /** A class that is being metered, with the methods added. */
-    public static ClassModel addTo(ClassModel model, ClassFile files) {
+    /**
+     * A class that is being metered, with the methods added.
+     *
+     * @param asksTheTime given a class and a field, whether its initializer does so by way of another class
+     */
+    public static ClassModel addTo(ClassModel model, ClassFile files, BiPredicate<String, String> asksTheTime) {
         if (model.superclass()
                 .map(parent -> NEVER_DURABLE.contains(parent.asInternalName()))
                 .orElse(true)) {
             return model;
         }
-        return files.parse(files.transformClass(model, ClassTransform.endHandler(out -> addMethods(model, out))));
+        return files.parse(
+                files.transformClass(model, ClassTransform.endHandler(out -> addMethods(model, asksTheTime, out))));
     }
 
     /** Whether a constructor of this class or of an ancestor sets the field in a way that cannot be repeated without it. */
@@ -148,10 +154,13 @@ public final class Initializers {
         }
     }
 
-    private static void addMethods(ClassModel model, ClassBuilder out) {
+    private static void addMethods(ClassModel model, BiPredicate<String, String> asksTheTime, ClassBuilder out) {
         addMark(ADDED, out);
         Constructors constructors = new Constructors(model);
         constructors.constants().forEach((field, initializer) -> {
+            if (asksTheTime.test(model.thisClass().asInternalName(), field)) {
+                addMark(VARIABLE + field, out);
+            }
             ClassDesc type = initializer.assignment().typeSymbol();
             out.withMethodBody(
                     INITIAL + field, MethodTypeDesc.of(type, model.thisClass().asSymbol()), FLAGS, code -> {
@@ -183,7 +192,8 @@ public final class Initializers {
             ClassFile files = ClassFile.of(
                     ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.ofClassLoading(loader)));
             ClassModel model = files.parse(file.readAllBytes());
-            byte[] holder = files.build(ClassDesc.of(type.getName() + "$Initializers"), out -> addMethods(model, out));
+            byte[] holder = files.build(
+                    ClassDesc.of(type.getName() + "$Initializers"), out -> addMethods(model, (_, _) -> false, out));
             return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
                     .defineHiddenClass(holder, true, MethodHandles.Lookup.ClassOption.NESTMATE)
                     .lookupClass();

@@ -26,6 +26,11 @@ final class Absences {
             return isLate && !after.type().endsWith("?")
                     ? path + LATE + "old objects may lack it: make it Optional in the migration's parameter"
                     : null;
+        } else if (after.is(Mark.OVERWRITTEN) && !before.is(Mark.OVERWRITTEN) && (isLate || !allowRemovals)) {
+            return path + " may have a saved value, which its @Migration would overwrite: let the migration take it"
+                    + (isLate
+                            ? " as an Optional"
+                            : ", as an Optional if some objects lack it; if you mean it, allow removals");
         } else if (!isLate && !isNewInItsForm(path, before, saved)) {
             return null;
         } else if (before.role() == Role.COMPONENT

@@ -47,12 +47,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What a program's methods do, together with all of its own code that they call. Libraries are not followed. */
+/** What a program's methods do, together with all of its own code that they call. */
 final class CodeReach {
     /** The fingerprint of a constructor that stores what it is given. */
     private static final String PLAIN = "plain";
@@ -83,12 +85,16 @@ final class CodeReach {
     }
 
     private final Map<String, ClassModel> classes;
+    private final Function<String, @Nullable ClassModel> libraries;
+    private final Map<String, ClassModel> ofLibraries = new HashMap<>();
     private final Map<String, List<String>> ancestries = new HashMap<>();
     private final Map<String, Map<String, List<Instruction>>> initializers = new HashMap<>();
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
 
-    CodeReach(Map<String, ClassModel> classes) {
+    /** @param libraries gives those of their classes that are to be followed too */
+    CodeReach(Map<String, ClassModel> classes, Function<String, @Nullable ClassModel> libraries) {
         this.classes = classes;
+        this.libraries = libraries;
     }
 
     /** Differs between versions if a record's constructor may make something else of the same components. */
@@ -138,15 +144,15 @@ final class CodeReach {
     }
 
     /** Whether a field's initializer asks the time by way of another class. A new durable object may ask its own. */
-    boolean initializerAsksTheTime(Field field) {
-        Method initializer = new Method(SourceLines.nameOf(field.getDeclaringClass()), INITIALIZER, field.getName());
-        return reach(
-                        List.of(initializer),
-                        List.of(),
-                        next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && isDurable(next.owner)))
-                .stream()
-                .flatMap(method -> instructions(method).stream())
-                .anyMatch(Initializers::asksTheTime);
+    boolean initializerAsksTheTime(String owner, String field) {
+        return isDurable(owner)
+                && reach(
+                                List.of(new Method(owner, INITIALIZER, field)),
+                                List.of(),
+                                next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && isDurable(next.owner)))
+                        .stream()
+                        .flatMap(method -> instructions(method).stream())
+                        .anyMatch(Initializers::asksTheTime);
     }
 
     private String savedName(FieldInstruction access, ClassLoader loader) {
@@ -202,7 +208,7 @@ final class CodeReach {
         return instruction instanceof InvokeInstruction call
                 && call.opcode() == Opcode.INVOKEVIRTUAL
                 && SIMPLE_ACCESSOR.matcher(call.type().stringValue()).matches()
-                && Stream.ofNullable(classes.get(call.owner().asInternalName()))
+                && Stream.ofNullable(modelOf(call.owner().asInternalName()))
                         .flatMap(model -> model.fields().stream())
                         .anyMatch(field ->
                                 field.fieldName().equalsString(call.name().stringValue()));
@@ -427,10 +433,9 @@ final class CodeReach {
     }
 
     private boolean isDurable(String name) {
-        return Objects.requireNonNull(classes.get(lineage(name).getLast()))
-                .superclass()
-                .filter(parent -> parent.name().equalsString(DURABLE))
-                .isPresent();
+        return lineage(name).stream()
+                .flatMap(level -> Objects.requireNonNull(modelOf(level)).superclass().stream())
+                .anyMatch(parent -> parent.name().equalsString(DURABLE));
     }
 
     /** Its {@link #lineage}, and then the program's interfaces that it has. */
@@ -438,7 +443,7 @@ final class CodeReach {
         return ancestries.computeIfAbsent(name, _ -> {
             List<String> all = lineage(name);
             for (int i = 0; i < all.size(); i++) {
-                Objects.requireNonNull(classes.get(all.get(i))).interfaces().stream()
+                Objects.requireNonNull(modelOf(all.get(i))).interfaces().stream()
                         .map(ClassEntry::asInternalName)
                         .filter(type -> classes.containsKey(type) && !all.contains(type))
                         .forEach(all::add);
@@ -457,9 +462,9 @@ final class CodeReach {
     /** The class and its ancestors, as far as they are the program's. */
     private List<String> lineage(String name) {
         List<String> lineage = new ArrayList<>();
-        for (ClassModel level = classes.get(name);
+        for (ClassModel level = modelOf(name);
                 level != null;
-                level = classes.get(
+                level = modelOf(
                         level.superclass().map(ClassEntry::asInternalName).orElse(""))) {
             lineage.add(level.thisClass().asInternalName());
         }
@@ -477,7 +482,11 @@ final class CodeReach {
     }
 
     private Stream<MethodModel> modelsOf(String owner) {
-        return Stream.ofNullable(classes.get(owner)).flatMap(model -> model.methods().stream());
+        return Stream.ofNullable(modelOf(owner)).flatMap(model -> model.methods().stream());
+    }
+
+    private @Nullable ClassModel modelOf(String name) {
+        return classes.containsKey(name) ? classes.get(name) : ofLibraries.computeIfAbsent(name, libraries);
     }
 
     Optional<MethodModel> modelOf(Method method) {
@@ -492,7 +501,7 @@ final class CodeReach {
             return initializers
                     .computeIfAbsent(
                             method.owner,
-                            owner -> Optional.ofNullable(classes.get(owner))
+                            owner -> Optional.ofNullable(modelOf(owner))
                                     .map(Initializers::instructionsOf)
                                     .orElse(Map.of()))
                     .getOrDefault(method.descriptor, List.of());

@@ -53,7 +53,8 @@ public final class LoadedProgram extends MeteredCode {
         if (!isTrusted) {
             new BytecodeCheck(models, rewriter, places).inspect();
         }
-        models.forEach((name, model) -> rewriter.addOwn(name, model, places));
+        CodeReach code = rewriter.reachFrom(models);
+        models.forEach((name, model) -> rewriter.addOwn(name, model, places, code));
         loader = new ProgramLoader(rewriter);
         if (isTrusted) {
             // Its initializers can have effects, so each waits for its class's first use.

@@ -53,9 +53,14 @@ final class Metering implements CodeTransform {
     }
 
     static byte[] rewrite(
-            ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, Confinement confinement) {
+            ClassModel model,
+            ClassHierarchyResolver hierarchy,
+            boolean canLock,
+            Confinement confinement,
+            CodeReach reach) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-        ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
+        ClassModel expanded =
+                MethodReferences.expand(Initializers.addTo(model, files, reach::initializerAsksTheTime), files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
         ClassModel confined = confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {

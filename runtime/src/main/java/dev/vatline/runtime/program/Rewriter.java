@@ -59,10 +59,15 @@ final class Rewriter {
         return libraries;
     }
 
+    /** It leaves out the reviewed libraries, which are large, and whose caches read clocks. */
+    CodeReach reachFrom(Map<String, ClassModel> models) {
+        return new CodeReach(models, name -> ReviewedLibraries.has(name) ? null : libraries.model(name));
+    }
+
     /** Throws {@link ProgramRefused} if it cannot be done. */
-    void addOwn(String internalName, ClassModel model, SourceLines places) {
+    void addOwn(String internalName, ClassModel model, SourceLines places, CodeReach code) {
         try {
-            own.put(internalName, Metering.rewrite(model, hierarchy, isTrusted, new Confinement(this)));
+            own.put(internalName, Metering.rewrite(model, hierarchy, isTrusted, new Confinement(this), code));
         } catch (IllegalArgumentException error) {
             throw new ProgramRefused(places.ofClass(internalName) + ": " + unmetered(error));
         }
@@ -82,7 +87,7 @@ final class Rewriter {
             if (model == null) {
                 return null;
             }
-            byte[] bytes = Metering.rewrite(model, hierarchy, true, new Confinement(this));
+            byte[] bytes = Metering.rewrite(model, hierarchy, true, new Confinement(this), reachFrom(Map.of()));
             ofLibraries.put(internalName, bytes);
             return bytes;
         } catch (IllegalArgumentException error) {

@@ -76,7 +76,9 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         /** A field in an earlier form that only a constructor sets, and that the migration from that form leaves unset. */
         UNSET,
         /** Work that some migration does not start. */
-        UNSTARTED
+        UNSTARTED,
+        /** A field in an earlier form that the migration from that form begins by assigning, and does not take. */
+        OVERWRITTEN
     }
 
     /**
@@ -112,7 +114,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
 
     /** Of a jar and its durable classes. */
     public static Schema of(byte[] jar, Collection<ObjectType> types) {
-        CodeReach code = new CodeReach(new Jar(jar).programClasses());
+        CodeReach code = new CodeReach(new Jar(jar).programClasses(), _ -> null);
         SchemaBuilder builder = new SchemaBuilder(code, new StartedWork(code, types));
         types.forEach(builder::addClass);
         return new Schema(builder.parts(), SignatureReader.read(code, types), true);

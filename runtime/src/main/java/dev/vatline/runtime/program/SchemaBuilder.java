@@ -115,11 +115,12 @@ final class SchemaBuilder {
         String parent = addForm(type.savedName(), form);
         Map<String, Shape> fields = new LinkedHashMap<>();
         type.slots().forEach((field, slot) -> fields.put(field, slot.shape()));
+        Map<String, Shape> taken = new LinkedHashMap<>();
         if (form == type.form()) {
             addAll(parent, Role.FIELD, fields);
         } else {
-            Map<String, Shape> taken =
-                    componentsOf((RecordShape) type.migrations().get(form - 1).earlier());
+            taken.putAll(
+                    componentsOf((RecordShape) type.migrations().get(form - 1).earlier()));
             fields.putAll(taken);
             inEarlierForm(() -> addAll(parent, Role.FIELD, fields));
             taken.keySet().forEach(field -> mark(Schema.fieldPath(parent, field), Mark.TAKEN, true));
@@ -132,7 +133,11 @@ final class SchemaBuilder {
             mark(path, Mark.NEEDS_VALUE, form == type.form() && !isUnclear && needsConstructor.test(slot.field()));
             mark(path, Mark.INITIALIZED, isInitialized);
             mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
-            mark(path, Mark.UNCLEAR, isUnclear && !type.isOverwritten(slot.field(), form));
+            if (type.isOverwritten(slot.field(), form)) {
+                mark(path, Mark.OVERWRITTEN, !taken.containsKey(field));
+            } else {
+                mark(path, Mark.UNCLEAR, isUnclear);
+            }
             add(Schema.firstValuePath(path), Role.FIRST_VALUE, path, firstValue(slot));
         });
     }
@@ -142,7 +147,6 @@ final class SchemaBuilder {
         Field field = slot.field();
         boolean isChanged = needsConstructor.test(field) || Initializers.isConstructed(field, type.type());
         return Initializers.isVariable(field)
-                || code.initializerAsksTheTime(field)
                 || (isChanged
                         && !firstValue(slot)
                                 .equals(Literals.ofDefault(slot.shape().ofAbsent())));

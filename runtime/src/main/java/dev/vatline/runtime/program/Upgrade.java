@@ -119,15 +119,16 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
         NavigableMap<String, Part> parts = new TreeMap<>();
         // A parent's path sorts before its parts'.
         saved.parts().forEach((path, before) -> {
-            if (next.parts().containsKey(path)) {
-                parts.put(path, before);
+            Part after = next.parts().get(path);
+            if (after != null) {
+                parts.put(path, after.is(Mark.OVERWRITTEN) ? before.marked(Mark.OVERWRITTEN) : before);
             } else if (!IN_MESSAGES.contains(before.role())
                     && (before.role() == Role.CLASS || parts.containsKey(before.parent()))) {
                 parts.put(path, before.marked(Mark.REMOVED));
             }
         });
         next.parts().forEach((path, after) -> {
-            if (!after.is(Mark.MIGRATED)) {
+            if (!after.is(Mark.MIGRATED) || saved.parts().isEmpty()) {
                 Part before = saved.parts().get(path);
                 boolean isLate =
                         after.canBeLate() && (isAdded(path, after) || (before != null && before.is(Mark.LATE)));

@@ -50,6 +50,12 @@ class AdoptedObjectsTest {
         app.adopt(source("long n = 5000;", "", "n"));
         assertThat(app.run(sleeper, "")).startsWith("parked: ").contains("begin a @Migration from form 1");
 
+        String overwriting = "record Old() {} @Migration(from = 1) void f(Old old) { n = 100; }";
+        assertThat(app.upgrade(source("long n = 5000; " + overwriting, "", "n")))
+                .singleElement()
+                .asString()
+                .startsWith("app.A.n may have a saved value");
+
         String migration =
                 "record Old(Optional<Long> n) {} @Migration(from = 1) void f(Old old) { n = old.n().orElse(100L); }";
         assertThat(app.upgrade(source("long n = 5000; " + migration, "", "n"))).isEmpty();

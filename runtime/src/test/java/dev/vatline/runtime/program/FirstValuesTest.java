@@ -17,6 +17,8 @@ class FirstValuesTest {
     private static final String UNCLEAR =
             "app.A.n may be new to an object, and it is not assigned once, from constants";
 
+    private static final String OVERWRITTEN = "app.A.n may have a saved value";
+
     private final Versions app = new Versions(source("int early;", "", "0"));
 
     @ParameterizedTest
@@ -97,7 +99,7 @@ class FirstValuesTest {
     @CsvSource(delimiter = '|', textBlock = """
             final long n; A(long given) { n = given; }                             | early++;
             final String n; A(String given) { n = given; }                         | ''
-            long n; A(long given) { n = given; }                                   | early = (int) n;
+            long n; A(long given) { n = given; }                                   | early += (int) n;
             final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | early++;
             """)
     void aMigrationThatLeavesItUnsetIsRefusedUnlessThatIsMeant(String members, String body) {
@@ -140,7 +142,7 @@ class FirstValuesTest {
     @Test
     void aFinalFieldThatEveryObjectHasNeedsNothingUnlessTheMigrationTakesIt() {
         String members = "final long n; long m; A() { this(5); } A(long given) { n = given; }";
-        String taking = " record Old(long %s) {} @Migration(from = 1) void f(Old old) { m = 1; }";
+        String taking = " record Old(long %s) {} @Migration(from = 1) void f(Old old) { m++; }";
         assertThat(new Versions(source(members, "", "n")).upgrade(source(members + taking.formatted("m"), "", "n")))
                 .isEmpty();
         assertThat(new Versions(source(members, "", "n")).upgrade(source(members + taking.formatted("n"), "", "n")))
@@ -199,6 +201,36 @@ class FirstValuesTest {
         assertThat(List.of(app.run(""), app.run(younger, ""))).containsExactly("9", "5");
     }
 
+    @Test
+    void aMigrationThatAssignsAnAddedFieldMustTakeItFromTheObjectsThatHaveIt() {
+        assertThat(upgrade("long n = 5;", "++n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("6");
+
+        String assigning = "long n = early + 5;" + MIGRATION.replace("old) {}", "old) { n = 5; }");
+        assertThat(app.upgrade(Jars.compile(source("int early; " + assigning, "", "n")), true))
+                .anyMatch(problem -> problem.startsWith(OVERWRITTEN));
+        assertThat(upgrade(assigning.replace("early + ", ""))).startsWith(OVERWRITTEN);
+
+        String taking =
+                assigning.replace("None()", "None(Optional<Long> n)").replace("n = 5", "n = old.n().orElse(5L)");
+        assertThat(upgrade(taking, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("6");
+    }
+
+    @Test
+    void anAssignmentThatIsCopiedToTheNextMigrationIsRefusedUnlessThatIsMeant() {
+        String second = "long n = early + 5;" + MIGRATION.replace("old) {}", "old) { n = 5; }");
+        assertThat(upgrade(second, "++n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("6");
+
+        String third = second + " @Migration(from = 2) void g(None old) { n = 5; }";
+        assertThat(upgrade(third)).startsWith("app.A#2.n may have a saved value");
+        assertThat(app.upgrade(Jars.compile(source("int early; " + third, "", "n")), true))
+                .isEmpty();
+        assertThat(upgrade(third + " int unrelated;", "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("5");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"n = twice();", "log(); n = 2 * early + 14;"})
     void aMigrationCanUseMethodsThatDoNotReadTheField(String body) {
@@ -218,9 +250,25 @@ class FirstValuesTest {
     }
 
     @Test
-    void aFirstValueThatAsksTheTimeInAnotherClassIsRefused() {
-        assertThat(upgrade("record Stamp(Instant at) { Stamp() { this(Instant.now()); } } Stamp n = new Stamp();"))
-                .startsWith(UNCLEAR);
+    void aFirstValueThatAsksTheTimeInAnotherClassIsRefusedOrParked() {
+        String members = "record Stamp(Instant at) { Stamp() { this(Instant.now()); } } Stamp n = new Stamp();";
+        assertThat(upgrade(members)).startsWith(UNCLEAR);
+        app.force(source("int early; " + members, "", "n"));
+        assertThat(app.run("")).startsWith("parked: WrongType: field A.n");
+    }
+
+    @Test
+    void aFirstValueThatAsksALibraryForTheTimeIsRefused() {
+        String library = "public static int next() { return LocalDate.now().getYear(); }";
+        Schema first = schemaOf(LibraryStateTest.withLibrary(library, ""));
+        Schema second = schemaOf(LibraryStateTest.withLibrary(library, "int year = Lib.next();"));
+        assertThat(new Upgrade(first, second).problems(true))
+                .map(Upgrade.Problem::near)
+                .containsExactly("app.App.year");
+    }
+
+    private static Schema schemaOf(byte[] jar) {
+        return Schema.of(jar, LoadedProgram.load(jar).durableTypes());
     }
 
     @ParameterizedTest

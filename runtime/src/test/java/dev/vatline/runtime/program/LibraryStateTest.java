@@ -157,8 +157,12 @@ class LibraryStateTest {
     }
 
     private static byte[] withLibrary(String members) {
-        Map<String, byte[]> files =
-                LibraryJars.classes("", "result = Lib.next();", "public static class Lib { " + members + " }");
+        return withLibrary(members, "");
+    }
+
+    static byte[] withLibrary(String members, String ofProgram) {
+        Map<String, byte[]> files = LibraryJars.classes(
+                "", "result = Lib.next();", "public static class Lib { " + members + " }" + ofProgram);
         Map<String, byte[]> library = new TreeMap<>(files);
         library.keySet().removeIf(name -> !name.contains("$Lib"));
         files.keySet().removeAll(library.keySet());

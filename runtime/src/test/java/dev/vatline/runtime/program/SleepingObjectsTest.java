@@ -124,7 +124,11 @@ class SleepingObjectsTest {
                 "long balance; record Before(long cents) {} @Migration(from = 1) void f(Before old) { balance = old.cents() * 10; }",
                 "",
                 "balance");
-        assertThat(app.upgrade(misnamed)).containsExactly("a migration takes app.A.cents, which no version has saved");
+        assertThat(app.upgrade(misnamed))
+                .satisfiesExactly(
+                        first -> assertThat(first).startsWith("app.A.balance may have a saved value"),
+                        second -> assertThat(second)
+                                .isEqualTo("a migration takes app.A.cents, which no version has saved"));
         app.force(misnamed);
         assertThat(app.run("")).startsWith("parked: ");
         app.switchTo(1);
@@ -263,6 +267,14 @@ class SleepingObjectsTest {
         assertThat(new Upgrade(saved, schema("BigDecimal early; BigDecimal late;")).problems(false))
                 .map(Upgrade.Problem::near)
                 .containsExactly("app.A.late");
+    }
+
+    @Test
+    void aMigrationThatAReleaseDeployedMayGoOnAssigningAField() {
+        Schema first = schema("long n; record None() {} @Migration(from = 1) void f(None old) { n = 1; }");
+        Schema noted = schema("long n; record None() {} @Migration(from = 1) void f(None old) {}");
+        assertThat(new Upgrade(merged(Schema.empty(), first).inPlaceOf(noted), first).problems(false))
+                .isEmpty();
     }
 
     @Test
