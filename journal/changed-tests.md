@@ -496,3 +496,7 @@ In `MovesTest.anOldCopyThatHasRunAheadIsReplacedAndNotExtended`, the copy that i
 ## Migrations that overwrite
 
 Two cases of `FirstValuesTest` had a migration overwrite a field that was beside their point, which is now refused too. They add to it instead. `SleepingObjectsTest.aMigrationCannotTakeAFieldThatNoVersionSaved` demands both refusals.
+## A decision that is sent again
+
+`KernelDriverTest` sent one request twice, and expected a count of 0 the second time. It now expects the first count from the new leader, 0 for a new request, and that the call ran once.
+`LongHandoverTest` demanded only that no count was negative during a move. It now demands the exact count throughout.

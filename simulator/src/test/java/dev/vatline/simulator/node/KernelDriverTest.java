@@ -200,7 +200,11 @@ class KernelDriverTest {
 
         assertThat(client.await(door.unlock())).isEqualTo(1);
         assertThat(world.kernel(4).failures()).isEmpty();
-        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Decided(0));
+        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Decided(1));
+        assertThat(operator.ask(
+                        Decide.of(4, Decide.Action.RETRY, failures.getFirst().id())))
+                .isEqualTo(new AdminReply.Decided(0));
+        assertThat(client.await(door.unlock())).isEqualTo(1);
         assertThat(operator.ask(Decide.of(99, Decide.Action.RETRY, 1))).isInstanceOf(AdminReply.Refused.class);
     }
 }

@@ -5,8 +5,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ public sealed interface Event {
     /** An object that an earlier incarnation {@linkplain Act.Publish published}. These come before its leases. */
     record Published(String label, long object) implements Event {
         private static final String SEPARATOR = "\0";
-        private static final Pattern DERIVED = Pattern.compile("(.*)" + SEPARATOR + "[0-9]+", Pattern.DOTALL);
 
         /** The label for a further name of the object that has {@code label}. */
         public static String derive(String label, int number) {
@@ -35,8 +32,10 @@ public sealed interface Event {
 
         /** The label that this one was derived from, if any. */
         public static @Nullable String originOf(String label) {
-            Matcher derived = DERIVED.matcher(label);
-            return derived.matches() ? derived.group(1) : null;
+            int end = label.lastIndexOf(SEPARATOR);
+            String number = label.substring(end + 1);
+            boolean isDerived = end >= 0 && !number.isEmpty() && number.chars().allMatch(Character::isDigit);
+            return isDerived ? label.substring(0, end) : null;
         }
     }
 
