@@ -23,14 +23,10 @@ public final class ConvertedShape implements Shape {
     private static final List<Class<?>> WRITTEN_OTHERWISE =
             List.of(Collection.class, Map.class, TemporalAccessor.class, TemporalAmount.class);
 
-    private static final ClassValue<Optional<ConvertedShape>> COVERING = new ClassValue<>() {
-        @Override
-        protected Optional<ConvertedShape> computeValue(Class<?> type) {
-            return type.getClassLoader() == null || WRITTEN_OTHERWISE.stream().anyMatch(it -> it.isAssignableFrom(type))
+    private static final ClassValue<Optional<ConvertedShape>> COVERING = new PerClass<>(type ->
+            type.getClassLoader() == null || WRITTEN_OTHERWISE.stream().anyMatch(it -> it.isAssignableFrom(type))
                     ? Optional.empty()
-                    : find(type);
-        }
-    };
+                    : find(type));
 
     private final Class<?> type;
     private final Type savedType;

@@ -42,11 +42,7 @@ final class Copies {
 
     private static Object record(Record record) {
         RecordType type = RecordType.of(record.getClass());
-        @Nullable Object[] components = new Object[type.names().size()];
-        for (int i = 0; i < components.length; i++) {
-            components[i] = of(type.component(record, i));
-        }
-        return type.make(components);
+        return type.make((Object[]) array(type.components(record)));
     }
 
     @SuppressWarnings({"rawtypes", "unchecked", "JdkObsolete"})
@@ -74,12 +70,17 @@ final class Copies {
     }
 
     @SuppressWarnings("SuspiciousSystemArraycopy")
-    private static Object array(Object array) {
+    static Object shallow(Object array) {
         int length = Array.getLength(array);
         Object copy = Array.newInstance(array.getClass().componentType(), length);
         System.arraycopy(array, 0, copy, 0, length);
+        return copy;
+    }
+
+    private static Object array(Object array) {
+        Object copy = shallow(array);
         if (copy instanceof Object[] items) {
-            for (int i = 0; i < length; i++) {
+            for (int i = 0; i < items.length; i++) {
                 items[i] = of(items[i]);
             }
         }

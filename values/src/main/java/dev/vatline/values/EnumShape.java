@@ -10,12 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An enum, whose constants are written by name. */
 public final class EnumShape implements Shape {
-    private static final ClassValue<EnumShape> SHAPES = new ClassValue<>() {
-        @Override
-        protected EnumShape computeValue(Class<?> type) {
-            return new EnumShape(type);
-        }
-    };
+    private static final ClassValue<EnumShape> SHAPES = new PerClass<>(EnumShape::new);
 
     private final Class<?> type;
     private final @Nullable String tag;

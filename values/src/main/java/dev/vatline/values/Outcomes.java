@@ -44,13 +44,8 @@ public final class Outcomes {
         Failure failure = error instanceof ValueException bad
                 ? new Failure(Failure.Certainty.THREW, bad.failureType(), bad.getMessage(), origin)
                 : Failure.of(error, origin);
-        Outcome.Certainty certainty = switch (failure.certainty()) {
-            case NOT_RUN -> Outcome.Certainty.NOT_RUN;
-            case THREW -> Outcome.Certainty.THREW;
-            case UNKNOWN -> Outcome.Certainty.UNKNOWN;
-        };
         return new Outcome.Failure(
-                certainty,
+                Outcome.Certainty.valueOf(failure.certainty().name()),
                 shorten(failure.type(), LABEL_CHARS),
                 shorten(failure.message(), MESSAGE_CHARS),
                 shorten(failure.origin(), LABEL_CHARS),
@@ -58,11 +53,8 @@ public final class Outcomes {
     }
 
     public static Failure toFailure(Outcome.Failure failure) {
-        Failure.Certainty certainty = switch (failure.certainty()) {
-            case NOT_RUN -> Failure.Certainty.NOT_RUN;
-            case THREW -> Failure.Certainty.THREW;
-            case UNKNOWN -> Failure.Certainty.UNKNOWN;
-        };
+        Failure.Certainty certainty =
+                Failure.Certainty.valueOf(failure.certainty().name());
         return new Failure(certainty, failure.type(), failure.message(), failure.origin(), failure.details());
     }
 

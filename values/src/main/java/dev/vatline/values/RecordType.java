@@ -10,12 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How to take a record class apart, and put it together. */
 public final class RecordType {
-    private static final ClassValue<RecordType> TYPES = new ClassValue<>() {
-        @Override
-        protected RecordType computeValue(Class<?> type) {
-            return new RecordType(type);
-        }
-    };
+    private static final ClassValue<RecordType> TYPES = new PerClass<>(RecordType::new);
 
     private final Class<?> type;
     private final @Nullable String tag;
@@ -83,6 +78,15 @@ public final class RecordType {
         } catch (IllegalAccessException error) {
             throw Shapes.notAValue(type);
         }
+    }
+
+    /** In a new array. */
+    public @Nullable Object[] components(Object record) {
+        @Nullable Object[] components = new Object[fields.length];
+        for (int i = 0; i < components.length; i++) {
+            components[i] = component(record, i);
+        }
+        return components;
     }
 
     public Object make(@Nullable Object[] components) {

@@ -23,47 +23,33 @@ public final class RemoteType {
     /** A message that has been read. */
     public record Call(RemoteMethod method, @Nullable Object[] arguments) {}
 
-    private static final ClassValue<RemoteType> TYPES = new ClassValue<>() {
-        @Override
-        protected RemoteType computeValue(Class<?> type) {
-            return new RemoteType(type, Shapes.bind(type, List.of()));
-        }
-    };
+    private static final ClassValue<RemoteType> TYPES =
+            new PerClass<>(type -> new RemoteType(type, Shapes.bind(type, List.of())));
 
     /** For each generic interface, by what its type variables are. */
-    private static final ClassValue<Map<Map<Type, Shape>, RemoteType>> GENERIC_TYPES = new ClassValue<>() {
-        @Override
-        protected Map<Map<Type, Shape>, RemoteType> computeValue(Class<?> type) {
-            return new ConcurrentHashMap<>();
-        }
-    };
+    private static final ClassValue<Map<Map<Type, Shape>, RemoteType>> GENERIC_TYPES =
+            new PerClass<>(_ -> new ConcurrentHashMap<>());
 
-    private static final ClassValue<RemoteType> EXPORTED = new ClassValue<>() {
-        @Override
-        protected RemoteType computeValue(Class<?> implementation) {
-            List<Class<?>> choices = implementedBy(implementation);
-            if (choices.size() != 1) {
-                String problem = choices.isEmpty()
-                        ? " implements no interface that extends Remote"
-                        : " implements several remote interfaces: choose one with export(type, object)";
-                throw ValueException.unsupported(implementation.getSimpleName() + problem);
-            }
-            return of(choices.getFirst(), implementation);
+    private static final ClassValue<RemoteType> EXPORTED = new PerClass<>(implementation -> {
+        List<Class<?>> choices = implementedBy(implementation);
+        if (choices.size() != 1) {
+            String problem = choices.isEmpty()
+                    ? " implements no interface that extends Remote"
+                    : " implements several remote interfaces: choose one with export(type, object)";
+            throw ValueException.unsupported(implementation.getSimpleName() + problem);
         }
-    };
+        return of(choices.getFirst(), implementation);
+    });
 
-    private static final ClassValue<List<Class<?>>> IMPLEMENTED = new ClassValue<>() {
-        @Override
-        protected List<Class<?>> computeValue(Class<?> type) {
-            Set<Class<?>> all = new LinkedHashSet<>();
-            for (Class<?> level = type; level != null; level = level.getSuperclass()) {
-                Arrays.stream(level.getInterfaces()).filter(Shapes::isRemote).forEach(all::add);
-            }
-            return all.stream()
-                    .filter(one -> all.stream().noneMatch(other -> other != one && one.isAssignableFrom(other)))
-                    .toList();
+    private static final ClassValue<List<Class<?>>> IMPLEMENTED = new PerClass<>(type -> {
+        Set<Class<?>> all = new LinkedHashSet<>();
+        for (Class<?> level = type; level != null; level = level.getSuperclass()) {
+            Arrays.stream(level.getInterfaces()).filter(Shapes::isRemote).forEach(all::add);
         }
-    };
+        return all.stream()
+                .filter(one -> all.stream().noneMatch(other -> other != one && one.isAssignableFrom(other)))
+                .toList();
+    });
 
     private final Class<?> type;
     private final Class<?>[] interfaces;

@@ -57,15 +57,10 @@ public final class RoundTrip {
             "removeEldestEntry");
 
     /** Whether a class extends one of the JDK's collections to change what it keeps or finds. */
-    private static final ClassValue<Boolean> HAS_RULES = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return type.getClassLoader() != null
-                    && (Arrays.stream(type.getDeclaredMethods())
-                                    .anyMatch(method -> BEHAVIOUR.contains(method.getName()) && overrides(method))
-                            || get(type.getSuperclass()));
-        }
-    };
+    private static final ClassValue<Boolean> HAS_RULES = new PerClass<>(type -> type.getClassLoader() != null
+            && (Arrays.stream(type.getDeclaredMethods())
+                            .anyMatch(method -> BEHAVIOUR.contains(method.getName()) && overrides(method))
+                    || RoundTrip.HAS_RULES.get(type.getSuperclass())));
 
     /** The immutable collections that are saved. Nobody else can extend these classes. */
     private static final Pattern FROZEN = Pattern.compile("""
@@ -74,12 +69,8 @@ public final class RoundTrip {
             | kotlin\\.collections\\.(Empty(List|Set|Map) | builders\\.(List|Set|Map)Builder)
             | kotlin\\.enums\\.EnumEntriesList""", Pattern.COMMENTS);
 
-    private static final ClassValue<Boolean> IS_PLAIN_AND_FROZEN = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return type != Object.class && (FROZEN.matcher(type.getName()).matches() || get(type.getSuperclass()));
-        }
-    };
+    private static final ClassValue<Boolean> IS_PLAIN_AND_FROZEN = new PerClass<>(type -> type != Object.class
+            && (FROZEN.matcher(type.getName()).matches() || RoundTrip.IS_PLAIN_AND_FROZEN.get(type.getSuperclass())));
 
     private RoundTrip() {}
 
@@ -152,9 +143,8 @@ public final class RoundTrip {
     private static void record(Object value, RecordShape shape) {
         RecordType type = shape.record();
         List<Shape> shapes = shape.components();
-        @Nullable Object[] components = new Object[shapes.size()];
+        @Nullable Object[] components = type.components(value);
         for (int i = 0; i < components.length; i++) {
-            components[i] = type.component(value, i);
             try {
                 require(components[i], shapes.get(i));
             } catch (ValueException error) {
@@ -200,7 +190,7 @@ public final class RoundTrip {
         } else if (isMutable && HAS_RULES.get(type)) {
             throw ValueException.unsupported("this " + type.getName()
                     + " would come back as a plain collection, without the methods that it overrides");
-        } else if (Views.unwrapped(collection) instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
+        } else if (Views.unwrapped(collection) instanceof LinkedHashMap<?, ?> linked && Views.isInAccessOrder(linked)) {
             throw wouldChange(inside, "it would stop following the order of access, so remove and put a key instead");
         }
     }
@@ -226,11 +216,6 @@ public final class RoundTrip {
             require(itsKey, key);
             require(itsValue, value);
         });
-    }
-
-    @SuppressWarnings("NonApiType")
-    public static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
-        return Views.isInAccessOrder(map);
     }
 
     /** Items that were changed inside a set can have become equal, or have left their order. */

@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +16,7 @@ final class SentRecords {
     /** The record has been written, so it does not contain itself. */
     static void requireStable(Record record) {
         RecordType type = RecordType.of(record.getClass());
-        @Nullable Object[] components = componentsOf(record, type);
+        @Nullable Object[] components = type.components(record);
         Snapshot before = Snapshot.of(components);
         Object again;
         try {
@@ -49,7 +48,7 @@ final class SentRecords {
             case Record record
             when record.getClass().isInstance(other) -> {
                 RecordType type = RecordType.of(record.getClass());
-                yield anyDiffer(componentsOf(record, type), componentsOf(Objects.requireNonNull(other), type));
+                yield anyDiffer(type.components(record), type.components(Objects.requireNonNull(other)));
             }
             case Collection<?> items
             when other instanceof Collection<?> copy -> anyDiffer(items.toArray(), copy.toArray());
@@ -77,11 +76,5 @@ final class SentRecords {
             isFound = differ(some[i], others[i]);
         }
         return isFound;
-    }
-
-    private static @Nullable Object[] componentsOf(Object record, RecordType type) {
-        @Nullable Object[] components = new Object[type.names().size()];
-        Arrays.setAll(components, i -> type.component(record, i));
-        return components;
     }
 }

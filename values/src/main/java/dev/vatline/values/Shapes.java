@@ -28,12 +28,7 @@ public final class Shapes {
     private static final Map<Class<?>, Shape> FIXED = fixed();
     private static final int MAX_SELF_NESTING = 5;
 
-    private static final ClassValue<Shape> OF_CLASS = new ClassValue<>() {
-        @Override
-        protected Shape computeValue(Class<?> type) {
-            return resolve(type, List.of());
-        }
-    };
+    private static final ClassValue<Shape> OF_CLASS = new PerClass<>(type -> resolve(type, List.of()));
 
     private Shapes() {}
 

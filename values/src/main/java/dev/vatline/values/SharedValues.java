@@ -3,6 +3,7 @@ package dev.vatline.values;
 import dev.vatline.api.Remote;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the places that {@link Repeats} found hold one object again, as a value is read. */
@@ -37,9 +38,9 @@ public final class SharedValues {
     }
 
     /** Throws if two places have types for which no one object is read. */
-    public void requireAllShared() {
+    public void requireAllShared(Supplier<String> place) {
         if (mismatch != null) {
-            throw mismatch;
+            throw mismatch.in(place.get());
         }
     }
 

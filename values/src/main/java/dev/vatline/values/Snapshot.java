@@ -66,7 +66,6 @@ final class Snapshot {
     }
 
     /** A new array. */
-    @SuppressWarnings("SuspiciousSystemArraycopy")
     private static Object contentsOf(Object container) {
         if (container instanceof Collection<?> items) {
             return items.toArray();
@@ -75,9 +74,6 @@ final class Snapshot {
             entries.addAll(map.values());
             return entries.toArray();
         }
-        int length = Array.getLength(container);
-        Object copy = Array.newInstance(container.getClass().componentType(), length);
-        System.arraycopy(container, 0, copy, 0, length);
-        return copy;
+        return Copies.shallow(container);
     }
 }

@@ -13,32 +13,25 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What is behind the JDK's views and wrappers. Nothing here changes a collection. */
-final class Views {
+public final class Views {
     static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
 
-    private static final ClassValue<Optional<MethodHandle>> BEHIND = new ClassValue<>() {
-        @Override
-        protected Optional<MethodHandle> computeValue(Class<?> type) {
-            if (type == TreeSet.class || type == ARRAY_AS_LIST) {
-                return Optional.of(JdkFields.getter(type, type == TreeSet.class ? "m" : "a"));
-            } else if (type.getClassLoader() == null && type.getName().startsWith("java.util.")) {
-                for (Field field : type.getDeclaredFields()) {
-                    if (holdsWhatIsShown(field)) {
-                        return Optional.of(JdkFields.getter(type, field.getName()));
-                    }
+    private static final ClassValue<Optional<MethodHandle>> BEHIND = new PerClass<>(type -> {
+        if (type == TreeSet.class || type == ARRAY_AS_LIST) {
+            return Optional.of(JdkFields.getter(type, type == TreeSet.class ? "m" : "a"));
+        } else if (type.getClassLoader() == null && type.getName().startsWith("java.util.")) {
+            for (Field field : type.getDeclaredFields()) {
+                if (holdsWhatIsShown(field)) {
+                    return Optional.of(JdkFields.getter(type, field.getName()));
                 }
             }
-            return type == Object.class ? Optional.empty() : get(type.getSuperclass());
         }
-    };
+        return type == Object.class ? Optional.empty() : Views.BEHIND.get(type.getSuperclass());
+    });
 
     /** Whether it is a wrapper that passes changes on. */
-    private static final ClassValue<Boolean> IS_OPEN_WRAPPER = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return type.getName().matches("java\\.util\\.Collections\\$(Synchronized\\w+|Checked\\w+|\\w*SetFromMap)");
-        }
-    };
+    private static final ClassValue<Boolean> IS_OPEN_WRAPPER = new PerClass<>(type ->
+            type.getName().matches("java\\.util\\.Collections\\$(Synchronized\\w+|Checked\\w+|\\w*SetFromMap)"));
 
     private static final MethodHandle ACCESS_ORDER = JdkFields.getter(LinkedHashMap.class, "accessOrder");
 
@@ -69,7 +62,7 @@ final class Views {
     }
 
     @SuppressWarnings("NonApiType")
-    static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
+    public static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
         return Boolean.TRUE.equals(JdkFields.read(ACCESS_ORDER, map));
     }
 

@@ -63,7 +63,7 @@ abstract class JarCommand extends Connected {
         String program =
                 name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
         if (onlyChecks) {
-            await(client, client.frontDesk().checkWith(program, bytes, intent(), options()));
+            await(client, client.frontDesk().check(program, bytes, intent(), Optional.of(options())));
             print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
             return;
         }

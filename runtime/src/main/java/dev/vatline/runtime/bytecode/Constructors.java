@@ -7,7 +7,6 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
@@ -37,14 +36,12 @@ import org.jspecify.annotations.Nullable;
  * How a class's constructors give its fields their first values. A compiler copies each field's initializer to the
  * start of every constructor, where it looks like any other assignment, so only what it does is judged.
  */
-final class Constructors {
+public final class Constructors {
     /** One field's initializer: the code that leaves its value on top of the stack. */
     record Initializer(FieldInstruction assignment, List<CodeElement> value) {
-        private List<String> instructions() {
-            return value.stream()
-                    .filter(Instruction.class::isInstance)
-                    .map(Object::toString)
-                    .toList();
+        /** Without the first instruction, which loads the object whose field is set. */
+        List<Instruction> operands() {
+            return instructionsIn(value).stream().skip(1).toList();
         }
     }
 
@@ -66,7 +63,7 @@ final class Constructors {
      */
     private record Assignments(Map<String, Initializer> alone, Set<String> early) {}
 
-    Constructors(ClassModel model) {
+    public Constructors(ClassModel model) {
         this.model = model;
         for (MethodModel method : model.methods()) {
             if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
@@ -94,7 +91,24 @@ final class Constructors {
     private boolean isInEveryConstructor(String field, Initializer initializer) {
         return ofEachConstructor.stream()
                 .map(each -> each.alone.get(field))
-                .allMatch(other -> other != null && other.instructions().equals(initializer.instructions()));
+                .allMatch(other -> other != null && describe(other).equals(describe(initializer)));
+    }
+
+    private static List<String> describe(Initializer initializer) {
+        return initializer.operands().stream().map(Object::toString).toList();
+    }
+
+    /** The instructions that give a field its first value, or none. */
+    public List<Instruction> initializerOf(String field) {
+        Initializer initializer = constants.get(field);
+        return initializer == null ? List.of() : initializer.operands();
+    }
+
+    public static List<Instruction> instructionsIn(List<CodeElement> code) {
+        return code.stream()
+                .filter(Instruction.class::isInstance)
+                .map(Instruction.class::cast)
+                .toList();
     }
 
     /**
@@ -116,9 +130,7 @@ final class Constructors {
     }
 
     private void read(MethodModel constructor, CodeModel code) {
-        int parameterSlots = constructor.methodTypeSymbol().parameterList().stream()
-                .mapToInt(type -> TypeKind.from(type).slotSize())
-                .sum();
+        int parameterSlots = StackEffect.slotsOf(constructor.methodTypeSymbol().parameterList());
         Assignments found = new Assignments(new HashMap<>(), new HashSet<>());
         Set<String> assigned = new HashSet<>();
         boolean callsSuper = false;
@@ -194,8 +206,7 @@ final class Constructors {
     }
 
     private @Nullable Initializer asInitializer(List<CodeElement> statement) {
-        List<CodeElement> instructions =
-                statement.stream().filter(Instruction.class::isInstance).toList();
+        List<Instruction> instructions = instructionsIn(statement);
         if (instructions.size() < 3
                 || !(instructions.getFirst() instanceof LoadInstruction)
                 || !(statement.getLast() instanceof FieldInstruction assignment)
@@ -216,7 +227,7 @@ final class Constructors {
         };
     }
 
-    static boolean mayChange(FieldInstruction access) {
+    public static boolean mayChange(FieldInstruction access) {
         return access.opcode() == Opcode.PUTFIELD
                 || (access.opcode() == Opcode.GETFIELD
                         && CONTAINER.matcher(access.type().stringValue()).matches());

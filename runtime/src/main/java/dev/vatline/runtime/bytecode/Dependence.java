@@ -6,10 +6,7 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
@@ -17,14 +14,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What an assignment needs of its object. If that is nothing, it gives an old object what it gives a new one. */
-final class Dependence {
+public final class Dependence {
     private static final Pattern SIMPLE = Pattern.compile("[ZBCSIJFD]|Ljava/(lang/String|(math|time)/\\w+);");
 
     private static final Set<String> CLOCKS = Set.of("now", "currentTimeMillis", "nanoTime");
     private static final Set<String> CLOCK_CLASSES = Set.of("java/time/Clock", "java/time/InstantSource");
 
     private final ClassModel model;
-    private final List<CodeElement> value;
+    private final List<Instruction> value;
 
     /** The fields that are what the constructor made them, by the time that this one is given its value. */
     private final Set<String> fixed = new HashSet<>();
@@ -32,11 +29,7 @@ final class Dependence {
     /** @param initialized the fields that an old object is given one by one, as they are declared */
     Dependence(ClassModel model, Constructors.Initializer statement, Set<String> initialized) {
         this.model = model;
-        // The first loads the object whose field is set.
-        value = statement.value().stream()
-                .filter(Instruction.class::isInstance)
-                .skip(1)
-                .toList();
+        value = statement.operands();
         boolean isEarlier = true;
         for (FieldModel field : model.fields()) {
             String name = field.fieldName().stringValue();
@@ -54,19 +47,10 @@ final class Dependence {
         return usesTheObject() || OwnCode.reachedFrom(value, model).stream().anyMatch(Dependence::asksTheTime);
     }
 
-    static boolean asksTheTime(CodeElement element) {
-        return switch (element) {
-            case InvokeInstruction call ->
-                CLOCK_CLASSES.contains(call.owner().asInternalName())
-                        || (call.opcode() == Opcode.INVOKESTATIC
-                                && CLOCKS.contains(call.name().stringValue()));
-            case InvokeDynamicInstruction reference ->
-                reference.bootstrapArgs().stream()
-                        .anyMatch(argument -> argument instanceof DirectMethodHandleDesc method
-                                && method.kind() == DirectMethodHandleDesc.Kind.STATIC
-                                && CLOCKS.contains(method.methodName()));
-            default -> false;
-        };
+    public static boolean asksTheTime(CodeElement element) {
+        return OwnCode.called(element)
+                .anyMatch(callee -> CLOCK_CLASSES.contains(callee.owner())
+                        || (callee.isStatic() && CLOCKS.contains(callee.name())));
     }
 
     private boolean usesTheObject() {

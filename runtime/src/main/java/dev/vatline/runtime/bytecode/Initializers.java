@@ -1,5 +1,6 @@
 package dev.vatline.runtime.bytecode;
 
+import dev.vatline.values.PerClass;
 import dev.vatline.values.ValueException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -10,9 +11,7 @@ import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -22,7 +21,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -58,19 +56,16 @@ public final class Initializers {
     private static final int FLAGS = ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
     private static final Set<String> NEVER_DURABLE = Set.of("java/lang/Object", "java/lang/Record", "java/lang/Enum");
 
-    private static final ClassValue<Map<String, Method>> METHODS = new ClassValue<>() {
-        @Override
-        protected Map<String, Method> computeValue(Class<?> type) {
-            Map<String, Method> methods = new HashMap<>();
-            for (Method method : holder(type).getDeclaredMethods()) {
-                if (Stream.of(INITIAL, CONSTRUCTED, VARIABLE, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
-                    method.setAccessible(true);
-                    methods.put(method.getName(), method);
-                }
+    private static final ClassValue<Map<String, Method>> METHODS = new PerClass<>(type -> {
+        Map<String, Method> methods = new HashMap<>();
+        for (Method method : holder(type).getDeclaredMethods()) {
+            if (Stream.of(INITIAL, CONSTRUCTED, VARIABLE, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
+                method.setAccessible(true);
+                methods.put(method.getName(), method);
             }
-            return methods;
         }
-    };
+        return methods;
+    });
 
     private Initializers() {}
 
@@ -112,31 +107,6 @@ public final class Initializers {
 
     private static boolean isMarked(Field field, String prefix) {
         return METHODS.get(field.getDeclaringClass()).containsKey(prefix + field.getName());
-    }
-
-    /** The instructions that give each of a class's fields its first value, by the field's name. */
-    public static Map<String, List<Instruction>> instructionsOf(ClassModel model) {
-        Map<String, List<Instruction>> all = new HashMap<>();
-        // The first loads the object whose field is set.
-        new Constructors(model)
-                .constants()
-                .forEach((field, initializer) -> all.put(
-                        field,
-                        initializer.value().stream()
-                                .filter(Instruction.class::isInstance)
-                                .map(Instruction.class::cast)
-                                .skip(1)
-                                .toList()));
-        return all;
-    }
-
-    /** Whether an instruction sets a field, or gets a container from it that could then be filled. */
-    public static boolean mayChange(FieldInstruction access) {
-        return Constructors.mayChange(access);
-    }
-
-    public static boolean asksTheTime(Instruction instruction) {
-        return Dependence.asksTheTime(instruction);
     }
 
     /** Runs a field's initializer, and throws what it throws. Returns {@code otherwise} if it has none. */

@@ -54,15 +54,14 @@ final class Migrations {
         Set<String> overwritten = new TreeSet<>();
         Set<String> read = new HashSet<>();
         for (List<CodeElement> statement : Constructors.statements(code)) {
-            List<CodeElement> instructions =
-                    statement.stream().filter(Instruction.class::isInstance).toList();
+            List<Instruction> instructions = Constructors.instructionsIn(statement);
             String assigned = !instructions.isEmpty()
                             && isThis(instructions.getFirst())
                             && statement.getLast() instanceof FieldInstruction access
                             && access.opcode() == Opcode.PUTFIELD
                     ? access.name().stringValue()
                     : null;
-            List<CodeElement> value = instructions.subList(assigned == null ? 0 : 1, instructions.size());
+            List<Instruction> value = instructions.subList(assigned == null ? 0 : 1, instructions.size());
             List<CodeElement> reached = OwnCode.reachedFrom(value, model);
             if (passesThis(value) && reached.stream().anyMatch(element -> callsUnseenCode(element, model))) {
                 break;
@@ -79,7 +78,7 @@ final class Migrations {
         return overwritten;
     }
 
-    private static boolean passesThis(List<CodeElement> instructions) {
+    private static boolean passesThis(List<Instruction> instructions) {
         return IntStream.range(0, instructions.size() - 1)
                 .anyMatch(i -> isThis(instructions.get(i))
                         && !(instructions.get(i + 1) instanceof FieldInstruction access

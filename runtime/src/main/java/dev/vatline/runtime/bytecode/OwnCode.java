@@ -2,6 +2,7 @@ package dev.vatline.runtime.bytecode;
 
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
@@ -13,15 +14,20 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Follows code into the methods and lambdas of its own class. */
-final class OwnCode {
+public final class OwnCode {
+    /** A method, with its class's internal name and the way in which it is called. */
+    public record Callee(String owner, String name, boolean isStatic, boolean isByInterface) {}
+
     private OwnCode() {}
 
     /** The code, and then all that it may run in that class. */
-    static List<CodeElement> reachedFrom(List<CodeElement> code, ClassModel model) {
+    static List<CodeElement> reachedFrom(List<? extends CodeElement> code, ClassModel model) {
         List<CodeElement> reached = new ArrayList<>(code);
         Set<String> followed = new HashSet<>(Set.of(ConstantDescs.INIT_NAME));
         for (int i = 0; i < reached.size(); i++) {
-            called(reached.get(i), model)
+            called(reached.get(i))
+                    .filter(callee -> model.thisClass().name().equalsString(callee.owner))
+                    .map(Callee::name)
                     .filter(followed::add)
                     .flatMap(name -> model.methods().stream()
                             .filter(method -> method.methodName().equalsString(name)))
@@ -31,17 +37,30 @@ final class OwnCode {
         return reached;
     }
 
-    private static Stream<String> called(CodeElement element, ClassModel model) {
+    /** The methods that an instruction calls, or makes a lambda or a reference of. */
+    public static Stream<Callee> called(CodeElement element) {
         return switch (element) {
-            case InvokeInstruction call
-            when call.owner().equals(model.thisClass()) -> Stream.of(call.name().stringValue());
+            case InvokeInstruction call ->
+                Stream.of(new Callee(
+                        call.owner().asInternalName(),
+                        call.name().stringValue(),
+                        call.opcode() == Opcode.INVOKESTATIC,
+                        call.opcode() == Opcode.INVOKEINTERFACE));
             case InvokeDynamicInstruction lambda ->
                 lambda.bootstrapArgs().stream()
-                        .flatMap(argument -> argument instanceof DirectMethodHandleDesc body
-                                        && body.owner().equals(model.thisClass().asSymbol())
-                                ? Stream.of(body.methodName())
+                        .flatMap(argument -> argument instanceof DirectMethodHandleDesc method
+                                ? Stream.of(calleeOf(method))
                                 : Stream.empty());
             default -> Stream.empty();
         };
+    }
+
+    public static Callee calleeOf(DirectMethodHandleDesc method) {
+        String owner = method.owner().descriptorString();
+        return new Callee(
+                owner.substring(1, owner.length() - 1),
+                method.methodName(),
+                method.kind() == DirectMethodHandleDesc.Kind.STATIC,
+                method.kind() == DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL);
     }
 }

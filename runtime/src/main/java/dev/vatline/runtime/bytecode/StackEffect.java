@@ -31,6 +31,7 @@ import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.List;
 
 /** How many slots an instruction takes from the operand stack, and how many it leaves there. */
 public record StackEffect(int taken, int left) {
@@ -66,6 +67,10 @@ public record StackEffect(int taken, int left) {
         return TypeKind.from(type).slotSize();
     }
 
+    public static int slotsOf(List<ClassDesc> types) {
+        return types.stream().mapToInt(StackEffect::slotsOf).sum();
+    }
+
     private static StackEffect ofOperator(OperatorInstruction operator) {
         int size = operator.typeKind().slotSize();
         return switch (operator.opcode()) {
@@ -87,9 +92,7 @@ public record StackEffect(int taken, int left) {
     }
 
     private static StackEffect ofCall(MethodTypeDesc type, int receivers) {
-        int parameters =
-                type.parameterList().stream().mapToInt(StackEffect::slotsOf).sum();
-        return new StackEffect(receivers + parameters, slotsOf(type.returnType()));
+        return new StackEffect(receivers + slotsOf(type.parameterList()), slotsOf(type.returnType()));
     }
 
     private static int operandsOf(BranchInstruction branch) {

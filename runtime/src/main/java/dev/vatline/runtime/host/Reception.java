@@ -45,8 +45,7 @@ record Reception(
     @Override
     public Remote lookup(String name, String caller) {
         Refusals.checkName("vat", name);
-        Grant grant = hosts.grant();
-        if (grant != null && !grant.mayLookUp(name)) {
+        if (!mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
         return hosts.shardOf(name).find(name, reachOf(caller));
@@ -60,15 +59,14 @@ record Reception(
         if (!order.program().isEmpty()) {
             Refusals.checkName("program", order.program());
         }
-        Grant grant = hosts.grant();
-        if (grant != null && !grant.mayLookUp(order.name())) {
+        if (!mayLookUp(order.name())) {
             throw new Refusals.NotAllowed("this token may not look up " + order.name() + ", so it may not create it");
         }
         countChange();
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
         Optional<Promise<Integer>> beside =
                 order.beside().map(neighbour -> hosts.shardOf(neighbour).locate(neighbour));
-        if ((grant != null || !caller.isEmpty())
+        if ((hosts.grant() != null || !caller.isEmpty())
                 && order.program().isEmpty()
                 && !hosts.programs().hasClassPath()) {
             return hosts.shardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
@@ -161,8 +159,7 @@ record Reception(
                     "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
         }
         Refusals.checkName("vat", vat);
-        Grant grant = hosts.grant();
-        if (grant != null && !grant.mayLookUp(vat)) {
+        if (!mayLookUp(vat)) {
             return hosts.shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
         }
         return hosts.shardOf(key)
@@ -207,15 +204,10 @@ record Reception(
     }
 
     @Override
-    public Promise<Void> check(String program, byte[] jar, Intent intent) {
-        return checkWith(program, jar, intent, DeployOptions.NONE);
-    }
-
-    @Override
-    public Promise<Void> checkWith(String program, byte[] jar, Intent intent, DeployOptions options) {
+    public Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
         requireAdministrator("check programs");
         Refusals.checkName("program", program);
-        return hosts.shardOf(program).checkRelease(program, jar, intent, Optional.of(options));
+        return hosts.shardOf(program).checkRelease(program, jar, intent, options);
     }
 
     @Override
@@ -316,6 +308,11 @@ record Reception(
     private String holder() {
         return Objects.requireNonNull(hosts.grant(), "only a client can ask this")
                 .holder();
+    }
+
+    private boolean mayLookUp(String vat) {
+        Grant grant = hosts.grant();
+        return grant == null || grant.mayLookUp(vat);
     }
 
     private void requireAdministrator(String what) {

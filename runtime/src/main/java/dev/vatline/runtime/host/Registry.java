@@ -6,6 +6,7 @@ import dev.vatline.api.Table;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -109,8 +109,8 @@ record Registry(
         String digest = Jar.digest(jar);
         Vouches vouches = new Vouches(options.vouched());
         if (intent == Intent.DEPLOY && programs.get(name) == null) {
-            var _ = cache.get(digest, () -> jar).requireDeployable(jar, vouches);
-            return Optional.of(past.schemaOf(digest, jar));
+            LoadedProgram first = cache.get(digest, () -> jar).requireDeployable(jar, vouches);
+            return Optional.of(Schema.of(jar, first.durableTypes()));
         }
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
@@ -143,7 +143,7 @@ record Registry(
                 ? List.of()
                 : Stream.of(at.current(), version.orElse(at.previous()))
                         .filter(at::has)
-                        .flatMap(each -> jar(at.digest(each)).stream())
+                        .map(each -> past.jar(at.digest(each)))
                         .toList();
     }
 
@@ -156,7 +156,7 @@ record Registry(
                     + version.map(number -> "version " + number).orElse("earlier version"));
         }
         String digest = before.digest(target);
-        var _ = cache.get(digest, () -> jar(digest).getFirst()).requireRunnable();
+        var _ = past.loaded(digest).requireRunnable();
         Map<String, String> moved = past.saved(name)
                 .signatures()
                 .movedBetween(
@@ -282,9 +282,7 @@ record Registry(
     }
 
     AdoptedClasses classesOf(ProgramInfo program) {
-        String digest = program.digest();
-        return AdoptedClasses.of(
-                program.name(), cache.get(digest, () -> jar(digest).getFirst()).durableTypes());
+        return AdoptedClasses.of(program.name(), past.loaded(program.digest()).durableTypes());
     }
 
     @Override
@@ -314,9 +312,10 @@ record Registry(
         Registration at = registration(name);
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
+        Optional<Set<String>> doubtful = doubtful(name, at);
         Host host = hosts.at(kernel);
         if (!withJars) {
-            return host.install(name, current, staged, at.reach(), List.of(), doubtful(name, at));
+            return host.install(name, current, staged, at.reach(), List.of(), doubtful);
         }
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel keeps the history for this shard's heir.
@@ -324,19 +323,15 @@ record Registry(
             sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
-        sent.add(host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at)));
-        staged.ifPresent(
-                digest -> sent.add(host.install(name, current, staged, at.reach(), jar(digest), doubtful(name, at))));
+        sent.add(host.install(name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful));
+        staged.ifPresent(digest ->
+                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful)));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
-    }
-
-    private List<byte[]> jar(String digest) {
-        return List.of(Objects.requireNonNull(jars.get(digest)));
     }
 
     /** See {@link Installation}. */
     private Optional<Set<String>> doubtful(String name, Registration at) {
-        Schema saved = Objects.requireNonNull(schemas.get(name));
+        Schema saved = past.saved(name);
         boolean runsOnlyNewest =
                 at.current() == at.digests().size() && (at.staged() == 0 || at.staged() == at.current());
         Set<String> inherited = inheritedDoubts.get(name);

@@ -3,7 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
-import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
@@ -18,7 +18,7 @@ record SchemaHistory(
         Table<String, Registration> programs,
         Table<String, Schema> schemas,
         Table<String, byte[]> jars,
-        ProgramCache cache,
+
         Loading loading,
         Hosts hosts)
         implements Steps.OfSchemaHistory {
@@ -56,15 +56,15 @@ record SchemaHistory(
     /** One version's schema, which has no parts if its jar cannot be loaded. */
     Schema stored(String digest) {
         try {
-            return schemaOf(digest, jar(digest));
+            return Schema.of(jar(digest), loaded(digest).durableTypes());
         } catch (ProgramRefused _) {
             // This release refuses what an earlier one ran, and an upgrade is the way out.
             return Schema.empty();
         }
     }
 
-    Schema schemaOf(String digest, byte[] jar) {
-        return Schema.of(jar, cache.get(digest, () -> jar).durableTypes());
+    LoadedProgram loaded(String digest) {
+        return loading.cache().get(digest, () -> jar(digest));
     }
 
     private Promise<Void> onceLoaded(String name, Registration at, int version, Schema earlier) {
@@ -72,7 +72,7 @@ record SchemaHistory(
                 .addVersion(name, version, earlier);
     }
 
-    private byte[] jar(String digest) {
+    byte[] jar(String digest) {
         return Objects.requireNonNull(jars.get(digest));
     }
 }

@@ -66,7 +66,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var loading = new Loading(gates, cache, hosts);
         var builder = new Builder(installed, jars, fetching, loading, hosts);
         var adopting = new Adopting(adopters, builder, hosts);
-        var past = new SchemaHistory(programs, schemas, jars, cache, loading, hosts);
+        var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
         var registry = new Registry(programs, schemas, histories, inheritedDoubts, jars, cache, past, hosts);
         return Stream.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),

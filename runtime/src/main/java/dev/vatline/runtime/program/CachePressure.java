@@ -1,11 +1,8 @@
 package dev.vatline.runtime.program;
 
-import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -15,10 +12,6 @@ final class CachePressure {
 
     /** A cache grows by no more than its thread allocates. */
     private static final long BYTES_BETWEEN_LOOKS = HEAP_BYTES / 64;
-
-    private static final List<MemoryPoolMXBean> POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
-            .toList();
 
     private static final ThreadLocal<long[]> LOOKED_AT_BYTES = ThreadLocal.withInitial(() -> new long[1]);
     private static final Set<ProgramCopies> PROGRAMS = Collections.newSetFromMap(new WeakHashMap<>());
@@ -66,7 +59,7 @@ final class CachePressure {
     /** ZGC has no eden, and lets its young pool fill with garbage. */
     private static long keptBytes() {
         long bytes = 0;
-        for (MemoryPoolMXBean pool : POOLS) {
+        for (MemoryPoolMXBean pool : HeapGuard.KEPT_POOLS) {
             MemoryUsage usage = pool.getName().contains("Young") ? pool.getCollectionUsage() : pool.getUsage();
             bytes += usage == null ? 0 : usage.getUsed();
         }

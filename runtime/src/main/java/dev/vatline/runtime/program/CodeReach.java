@@ -4,7 +4,10 @@ import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.vatline.api.Durable;
+import dev.vatline.runtime.bytecode.Constructors;
+import dev.vatline.runtime.bytecode.Dependence;
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.SavedNames;
 import java.lang.classfile.ClassModel;
@@ -88,7 +91,7 @@ final class CodeReach {
     private final Function<String, @Nullable ClassModel> libraries;
     private final Map<String, ClassModel> ofLibraries = new HashMap<>();
     private final Map<String, List<String>> ancestries = new HashMap<>();
-    private final Map<String, Map<String, List<Instruction>>> initializers = new HashMap<>();
+    private final Map<ClassModel, Constructors> constructors = new HashMap<>();
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
 
     /** @param libraries gives those of their classes that are to be followed too */
@@ -152,7 +155,7 @@ final class CodeReach {
                                 next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && isDurable(next.owner)))
                         .stream()
                         .flatMap(method -> instructions(method).stream())
-                        .anyMatch(Initializers::asksTheTime);
+                        .anyMatch(Dependence::asksTheTime);
     }
 
     private String savedName(FieldInstruction access, ClassLoader loader) {
@@ -229,33 +232,27 @@ final class CodeReach {
                 callees(own, lineage).filter(next -> !next.owner.equals(level)).forEach(crossed::add);
             }
         }
-        Predicate<Method> isFollowed =
-                next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
-        return changedBy(reach(crossed.stream().filter(isFollowed).toList(), lineage, isFollowed), lineage);
+        return changedBy(List.copyOf(crossed), lineage);
     }
 
     /** The fields of a durable class that a migration may set or fill. */
     Set<String> setBy(Migrator migration, Class<?> type) {
-        List<String> lineage = lineage(SourceLines.nameOf(type));
-        return changedBy(
-                reach(
-                        List.of(Method.of(migration.method())),
-                        lineage,
-                        next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner))),
-                lineage);
+        return changedBy(List.of(Method.of(migration.method())), lineage(SourceLines.nameOf(type)));
     }
 
     boolean doesNothing(Migrator migration) {
         return instructions(Method.of(migration.method())).size() <= 1;
     }
 
-    private Set<String> changedBy(List<Method> methods, List<String> lineage) {
+    private Set<String> changedBy(List<Method> roots, List<String> lineage) {
+        Predicate<Method> isFollowed =
+                next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
         Set<String> fields = new HashSet<>();
-        for (Method method : methods) {
+        for (Method method : reach(roots.stream().filter(isFollowed).toList(), lineage, isFollowed)) {
             for (Instruction instruction : instructions(method)) {
                 if (instruction instanceof FieldInstruction access
                         && lineage.contains(access.owner().asInternalName())
-                        && Initializers.mayChange(access)) {
+                        && Constructors.mayChange(access)) {
                     fields.add(access.name().stringValue());
                 }
             }
@@ -320,10 +317,7 @@ final class CodeReach {
         Map<Label, Integer> places = new HashMap<>();
         List<Label> targets = new ArrayList<>();
         int place = 0;
-        for (CodeElement element : modelOf(method)
-                .flatMap(MethodModel::code)
-                .map(CodeModel::elementList)
-                .orElse(List.of())) {
+        for (CodeElement element : elements(method)) {
             switch (element) {
                 case LabelTarget target -> places.put(target.label(), place);
                 case BranchInstruction branch -> targets.add(branch.target());
@@ -363,14 +357,10 @@ final class CodeReach {
     private static String describeArgument(ConstantDesc argument, BinaryOperator<String> naming) {
         return switch (argument) {
             case String text -> text;
-            case DirectMethodHandleDesc method -> naming.apply(ownerOf(method), method.methodName());
+            case DirectMethodHandleDesc method ->
+                naming.apply(OwnCode.calleeOf(method).owner(), method.methodName());
             default -> "";
         };
-    }
-
-    static String ownerOf(DirectMethodHandleDesc method) {
-        String descriptor = method.owner().descriptorString();
-        return descriptor.substring(1, descriptor.length() - 1);
     }
 
     private List<Method> reach(List<Method> roots, List<String> lineage, Predicate<Method> follows) {
@@ -407,7 +397,7 @@ final class CodeReach {
             } else if (instruction instanceof InvokeDynamicInstruction lambda) {
                 for (ConstantDesc argument : lambda.bootstrapArgs()) {
                     if (argument instanceof DirectMethodHandleDesc body) {
-                        resolve(ancestry(ownerOf(body)), body.methodName(), body.lookupDescriptor())
+                        resolve(ancestry(OwnCode.calleeOf(body).owner()), body.methodName(), body.lookupDescriptor())
                                 .ifPresent(called::add);
                     }
                 }
@@ -498,17 +488,14 @@ final class CodeReach {
 
     List<Instruction> instructions(Method method) {
         if (method.name.equals(INITIALIZER)) {
-            return initializers
-                    .computeIfAbsent(
-                            method.owner,
-                            owner -> Optional.ofNullable(modelOf(owner))
-                                    .map(Initializers::instructionsOf)
-                                    .orElse(Map.of()))
-                    .getOrDefault(method.descriptor, List.of());
+            ClassModel model = modelOf(method.owner);
+            return model == null
+                    ? List.of()
+                    : constructors.computeIfAbsent(model, Constructors::new).initializerOf(method.descriptor);
         } else if (!method.isConstant()) {
-            return instructions(modelOf(method));
+            return Constructors.instructionsIn(elements(method));
         }
-        List<Instruction> all = instructions(modelOf(new Method(method.owner, CLASS_INIT_NAME, "()V")));
+        List<Instruction> all = Constructors.instructionsIn(elements(new Method(method.owner, CLASS_INIT_NAME, "()V")));
         int start = 0;
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i) instanceof FieldInstruction access && access.opcode() == Opcode.PUTSTATIC) {
@@ -521,11 +508,10 @@ final class CodeReach {
         return List.of();
     }
 
-    private static List<Instruction> instructions(Optional<MethodModel> method) {
-        return method.flatMap(MethodModel::code).stream()
-                .flatMap(code -> code.elementStream())
-                .filter(Instruction.class::isInstance)
-                .map(Instruction.class::cast)
-                .toList();
+    private List<CodeElement> elements(Method method) {
+        return modelOf(method)
+                .flatMap(MethodModel::code)
+                .map(CodeModel::elementList)
+                .orElse(List.of());
     }
 }

@@ -1,9 +1,6 @@
 package dev.vatline.runtime.program;
 
-import static java.lang.constant.ConstantDescs.CD_Boolean;
-import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.ClassFile;
@@ -19,7 +16,6 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,24 +111,12 @@ final class Confinement {
 
     /** The call stays where it is, since the JDK checks a reflective one against its caller. */
     private static boolean guard(String owner, InvokeInstruction call, CodeBuilder out) {
-        Guards.Guard guard = Guards.before(owner, call.name().stringValue());
-        if (guard == null) {
-            return false;
+        Precaution guard = Guards.before(owner, call.name().stringValue());
+        if (guard != null) {
+            Precaution.take(List.of(guard), GUARDS, call, out);
+            out.with(call);
         }
-        List<ClassDesc> types = Precaution.operandTypes(call);
-        int[] slots = Operands.store(types, out);
-        for (int operand : guard.operands()) {
-            if (types.get(operand).equals(CD_boolean)) {
-                out.iload(slots[operand])
-                        .invokestatic(CD_Boolean, "valueOf", MethodTypeDesc.of(CD_Boolean, CD_boolean));
-            } else {
-                out.aload(slots[operand]);
-            }
-        }
-        List<ClassDesc> parameters = Collections.nCopies(guard.operands().size(), CD_Object);
-        out.invokestatic(GUARDS, guard.method(), MethodTypeDesc.of(CD_void, parameters));
-        Operands.load(types, slots, out).with(call);
-        return true;
+        return guard != null;
     }
 
     private static boolean substitute(String owner, InvokeInstruction call, CodeBuilder out) {

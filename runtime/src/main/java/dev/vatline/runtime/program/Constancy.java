@@ -1,7 +1,7 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.logging.Loggers;
-import dev.vatline.values.RoundTrip;
+import dev.vatline.values.Views;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.security.Key;
@@ -240,7 +240,7 @@ final class Constancy {
         return value.getClass().isArray()
                 || value instanceof EnumSet
                 || (OPEN_CONTAINERS.contains(value.getClass().getName())
-                        && !(value instanceof LinkedHashMap<?, ?> map && RoundTrip.isInAccessOrder(map)));
+                        && !(value instanceof LinkedHashMap<?, ?> map && Views.isInAccessOrder(map)));
     }
 
     private static boolean isFixed(Object value) {

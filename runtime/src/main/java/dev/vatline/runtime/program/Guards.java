@@ -30,9 +30,6 @@ public final class Guards {
     private static final Set<String> KEY_USES =
             AllowList.words("", "Certificate.verify Signature.initSign Signature.initVerify X509Certificate.verify");
 
-    /** A method of this class, and which of a call's operands it takes. The receiver is the first. */
-    record Guard(String method, List<Integer> operands) {}
-
     /** A library that was written for a security manager expects this kind, and often has another way. */
     static final class NotAllowed extends SecurityException {
         NotAllowed(String message) {
@@ -42,8 +39,8 @@ public final class Guards {
 
     private Guards() {}
 
-    static @Nullable Guard before(String owner, String method) {
-        Guard onReceiver = new Guard("reflect", List.of(0));
+    static @Nullable Precaution before(String owner, String method) {
+        Precaution onReceiver = new Precaution("reflect", List.of(0));
         return switch (owner) {
             case "java/lang/reflect/AccessibleObject",
                     "java/lang/reflect/Constructor",
@@ -51,42 +48,46 @@ public final class Guards {
                     "java/lang/reflect/Method" -> REFLECTIVE_USES.contains(method) ? onReceiver : null;
             case "java/lang/reflect/Field" -> beforeFieldUse(method);
             case "java/lang/ThreadLocal", "java/lang/InheritableThreadLocal" ->
-                method.equals("get") || method.equals("set") ? new Guard("useLocal", List.of(0)) : null;
-            case "java/lang/Class" -> method.equals("newInstance") ? new Guard("construct", List.of(0)) : null;
+                method.equals("get") || method.equals("set") ? new Precaution("useLocal", List.of(0)) : null;
+            case "java/lang/Class" -> method.equals("newInstance") ? new Precaution("construct", List.of(0)) : null;
             case "java/lang/invoke/MethodHandles$Lookup" -> beforeLookup(method);
-            case "java/net/URL" -> method.equals("openStream") ? new Guard("open", List.of(0)) : null;
+            case "java/net/URL" -> method.equals("openStream") ? new Precaution("open", List.of(0)) : null;
             case "java/security/Signature", "java/security/cert/Certificate", "java/security/cert/X509Certificate" ->
                 KEY_USES.contains(owner.substring(owner.lastIndexOf('/') + 1) + "." + method)
-                        ? new Guard("useKey", List.of(1))
+                        ? new Precaution("useKey", List.of(1))
                         : null;
             case "javax/xml/xpath/XPath" ->
-                method.equals("compile") || method.startsWith("evaluate") ? new Guard("evaluate", List.of(1)) : null;
+                method.equals("compile") || method.startsWith("evaluate")
+                        ? new Precaution("evaluate", List.of(1))
+                        : null;
             default ->
                 XML_FACTORIES.contains(owner) && XML_SETTERS.contains(method)
-                        ? new Guard("configureXml", List.of(1, 2))
+                        ? new Precaution("configureXml", List.of(1, 2))
                         : null;
         };
     }
 
-    private static @Nullable Guard beforeFieldUse(String method) {
+    private static @Nullable Precaution beforeFieldUse(String method) {
         if (FIELD_USES.contains(method) && method.startsWith("set")) {
-            return new Guard("assign", List.of(0, 1));
+            return new Precaution("assign", List.of(0, 1));
         }
         return REFLECTIVE_USES.contains(method) || FIELD_USES.contains(method)
-                ? new Guard("reflect", List.of(0))
+                ? new Precaution("reflect", List.of(0))
                 : null;
     }
 
-    private static @Nullable Guard beforeLookup(String method) {
+    private static @Nullable Precaution beforeLookup(String method) {
         if (method.equals("unreflectSetter")) {
             // It has a substitute.
             return null;
         } else if (method.startsWith("unreflect")) {
-            return new Guard("reflect", List.of(1));
+            return new Precaution("reflect", List.of(1));
         } else if (method.equals("findConstructor")) {
-            return new Guard("findConstructor", List.of(1, 2));
+            return new Precaution("findConstructor", List.of(1, 2));
         }
-        return method.startsWith("find") && !method.equals("findClass") ? new Guard("find", List.of(1, 2, 3)) : null;
+        return method.startsWith("find") && !method.equals("findClass")
+                ? new Precaution("find", List.of(1, 2, 3))
+                : null;
     }
 
     @SuppressWarnings("DoNotCallSuggester")
@@ -154,6 +155,10 @@ public final class Guards {
             refuse("opening " + address
                     + " is not allowed: a library can read only the resources in its program's jar");
         }
+    }
+
+    public static void configureXml(Object name, boolean isOn) {
+        configureXml(name, (Object) isOn);
     }
 
     public static void configureXml(Object name, @Nullable Object value) {

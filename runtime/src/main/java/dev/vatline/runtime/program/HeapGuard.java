@@ -10,7 +10,7 @@ final class HeapGuard {
     private static final long MAX_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
     /** What is in eden is nearly all garbage, or soon moves to one of these. */
-    private static final List<MemoryPoolMXBean> KEPT_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
+    static final List<MemoryPoolMXBean> KEPT_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
             .toList();
 

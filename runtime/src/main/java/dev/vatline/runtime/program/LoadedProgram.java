@@ -10,6 +10,7 @@ import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a deployed program: checked, metered and initialized, in a class loader of its own. */
-public final class LoadedProgram extends MeteredCode {
+public final class LoadedProgram implements MeteredCode {
     /** How a {@link ValueException} starts if it is about a field or a method. */
     private static final Pattern MEMBER_AT_FAULT = Pattern.compile("(?:field )?[^ .]+\\.([^ .:]+): ");
 
@@ -31,6 +32,7 @@ public final class LoadedProgram extends MeteredCode {
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
 
+    private TurnBudget budget;
     private final boolean isTrusted;
     private final boolean hasLibraries;
     private final ProgramLoader loader;
@@ -44,7 +46,7 @@ public final class LoadedProgram extends MeteredCode {
     private volatile boolean hasBrokenCallSite;
 
     private LoadedProgram(Jar jar) {
-        super(jar.isTrusted() ? TurnBudget.DEPLOYED.blocking() : TurnBudget.DEPLOYED);
+        budget = jar.isTrusted() ? TurnBudget.DEPLOYED.blocking() : TurnBudget.DEPLOYED;
         isTrusted = jar.isTrusted();
         hasLibraries = !jar.libraries().isEmpty();
         Map<String, ClassModel> models = jar.programClasses();
@@ -161,9 +163,19 @@ public final class LoadedProgram extends MeteredCode {
         return isTrusted;
     }
 
+    /** Lets a test of many runaway turns wait less for each. */
+    void limitProcessorTime(Duration limit) {
+        budget = budget.withTime(limit);
+    }
+
+    @Override
+    public void startBudget() {
+        Meter.current().start(budget);
+    }
+
     @Override
     public void endBudget() {
-        super.endBudget();
+        Meter.current().end();
         if (Meter.current().hasBrokenCallSite()) {
             hasBrokenCallSite = true;
         }

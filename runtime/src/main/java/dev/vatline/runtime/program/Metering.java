@@ -14,6 +14,8 @@ import java.lang.classfile.*;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.*;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Collections;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
+    private static final ClassDesc FORECAST = ClassDesc.of(Forecast.class.getName());
     private static final ClassDesc ORIGINS = ClassDesc.of(Origins.class.getName());
     private static final ClassDesc STREAMS = ClassDesc.of(Streams.class.getName());
 
@@ -145,7 +148,7 @@ final class Metering implements CodeTransform {
             case ReturnInstruction _ -> {
                 if (isToString) {
                     // The JDK may be gathering the text of many objects, each of which returns the same long string.
-                    Forecasting.print(out.dup());
+                    print(out.dup());
                 }
                 call(out.aload(meterSlot).iload(depthSlot), "leave", CD_int).with(element);
             }
@@ -155,7 +158,7 @@ final class Metering implements CodeTransform {
             case InvokeInstruction invocation -> invoke(invocation, out);
             case InvokeDynamicInstruction dynamic
             when dynamic.bootstrapMethod().owner().equals(RECORD_METHODS)
-                    && dynamic.name().equalsString("toString") -> Forecasting.printRecord(dynamic, out);
+                    && dynamic.name().equalsString("toString") -> printRecord(dynamic, out);
             case InvokeDynamicInstruction dynamic when isConcatenation(dynamic) -> concatenate(dynamic, out);
             default -> {
                 if (Jumps.targets(element).anyMatch(passed::contains)) {
@@ -198,12 +201,35 @@ final class Metering implements CodeTransform {
         for (int i = 0; i < slots.length; i++) {
             if (!parts.get(i).isPrimitive()) {
                 out.aload(slots[i])
-                        .invokestatic(Forecasting.FORECAST, "length", MethodTypeDesc.of(CD_double, CD_Object))
+                        .invokestatic(FORECAST, "length", MethodTypeDesc.of(CD_double, CD_Object))
                         .dadd();
             }
         }
         call(out.loadConstant(Character.BYTES), "reserve", CD_double, CD_int);
         load(parts, slots, out).with(concatenation);
+    }
+
+    /** A record's generated {@code toString} prints its components. */
+    private static void printRecord(InvokeDynamicInstruction method, CodeBuilder out) {
+        List<ClassDesc> operands = method.typeSymbol().parameterList();
+        int[] slots = store(operands, out);
+        for (ConstantDesc argument : method.bootstrapArgs()) {
+            if (argument instanceof DirectMethodHandleDesc getter
+                    && getter.kind() == DirectMethodHandleDesc.Kind.GETTER
+                    && !getter.invocationType().returnType().isPrimitive()) {
+                out.aload(slots[0])
+                        .getfield(
+                                getter.owner(),
+                                getter.methodName(),
+                                getter.invocationType().returnType());
+                print(out);
+            }
+        }
+        load(operands, slots, out).with(method);
+    }
+
+    private static void print(CodeBuilder out) {
+        out.invokestatic(FORECAST, "print", MethodTypeDesc.of(CD_void, CD_Object));
     }
 
     private void invoke(InvokeInstruction invocation, CodeBuilder out) {
@@ -212,7 +238,7 @@ final class Metering implements CodeTransform {
         int[] notedSlots = store(noted, out);
         load(noted, notedSlots, out);
         if (!Replacements.replace(invocation, out)) {
-            Forecasting.takePrecautions(invocation, out);
+            Precaution.take(Precaution.before(invocation), FORECAST, invocation, out);
             if (growth != null && growth != Growth.STREAM) {
                 reserve(growth, invocation.typeSymbol().parameterList(), out);
             }

@@ -82,8 +82,7 @@ public final class OrderedCollections {
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(Function<T, K> keys, Function<T, V> values) {
-        return Collectors.collectingAndThen(
-                Streams.toNewKeys(LinkedHashMap::new, keys, values), OrderedCollections::copyOf);
+        return Collectors.collectingAndThen(Streams.toMap(keys, values), OrderedCollections::copyOf);
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(

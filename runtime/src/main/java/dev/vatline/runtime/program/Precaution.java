@@ -3,21 +3,25 @@ package dev.vatline.runtime.program;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * A method of {@link Forecast} that must be called before a JDK call.
+ * A method of {@link Forecast} or of {@link Guards} that must be called before a JDK call.
  *
  * @param operands which of the call's operands it takes. The receiver is the first, except in a constructor
  */
-record Precaution(String forecast, List<Integer> operands) {
+record Precaution(String check, List<Integer> operands) {
     private static final ClassDesc CHARACTERS = ClassDesc.of(CharSequence.class.getName());
 
     private static final Set<String> GENERAL_TYPES =
@@ -72,6 +76,25 @@ record Precaution(String forecast, List<Integer> operands) {
 
             default -> name.equals("toString") && canHoldOthers(owner) ? one("print", 0) : List.of();
         };
+    }
+
+    /** Writes the calls to these methods of {@code home}, and leaves the call's own operands on the stack. */
+    static void take(List<Precaution> precautions, ClassDesc home, InvokeInstruction call, CodeBuilder out) {
+        if (precautions.isEmpty()) {
+            return;
+        }
+        List<ClassDesc> types = operandTypes(call);
+        int[] slots = Operands.store(types, out);
+        for (Precaution precaution : precautions) {
+            List<ClassDesc> parameters = new ArrayList<>();
+            for (int operand : precaution.operands) {
+                ClassDesc type = types.get(operand);
+                out.loadLocal(TypeKind.from(type), slots[operand]);
+                parameters.add(type.isPrimitive() ? type : CD_Object);
+            }
+            out.invokestatic(home, precaution.check, MethodTypeDesc.of(CD_void, parameters));
+        }
+        Operands.load(types, slots, out);
     }
 
     private static boolean canHoldOthers(String type) {

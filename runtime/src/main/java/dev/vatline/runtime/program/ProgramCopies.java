@@ -5,7 +5,6 @@ import dev.vatline.runtime.vat.ObjectType;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class ProgramCopies {
     private record User(String program, Thread thread) {}
 
-    private record Copy(ProgramLoader loader, Code code) {
-        Copy(ProgramLoader loader) {
-            this(loader, Code.of(loader));
-        }
-    }
-
     private final LoadedProgram jar;
-    private final Map<User, Copy> copies = new ConcurrentHashMap<>();
+    private final Map<User, Code> copies = new ConcurrentHashMap<>();
 
     /** Made while the jar was loaded, so that the first turn need not wait for it. */
     private final AtomicReference<@Nullable ProgramLoader> spare;
@@ -42,13 +35,13 @@ final class ProgramCopies {
         copies.clear();
     }
 
-    private Copy copyFor(User user) {
-        Copy copy = copies.get(user);
+    private Code copyFor(User user) {
+        Code copy = copies.get(user);
         if (copy == null) {
             // They would keep an earlier copy, or an earlier version, in memory.
             LibraryLocals.clear();
             ProgramLoader ready = spare.getAndSet(null);
-            copy = new Copy(ready == null ? jar.initializedCopy() : ready);
+            copy = Code.of(ready == null ? jar.initializedCopy() : ready);
             copies.put(user, copy);
         }
         return copy;
@@ -59,9 +52,9 @@ final class ProgramCopies {
                 || (ProgramLoader.owns(frame) && frame.getMethodName().equals("<clinit>"));
     }
 
-    private final class Use implements Code {
+    private final class Use implements MeteredCode {
         private final User user;
-        private @Nullable Copy copy;
+        private @Nullable Code copy;
 
         Use(User user) {
             this.user = user;
@@ -69,7 +62,7 @@ final class ProgramCopies {
 
         @Override
         public Class<?> durableClass(String savedName) {
-            return copy().code.durableClass(jar.durableClass(savedName).getName());
+            return copy().durableClass(jar.durableClass(savedName).getName());
         }
 
         @Override
@@ -82,16 +75,6 @@ final class ProgramCopies {
         public void startBudget() {
             var _ = copy();
             jar.startBudget();
-        }
-
-        @Override
-        public <T extends @Nullable Object> T readSaved(Supplier<T> read) {
-            return jar.readSaved(read);
-        }
-
-        @Override
-        public void checkBudget() {
-            jar.checkBudget();
         }
 
         /** A turn that was aborted in trusted code, a library or an initializer can leave a cache half changed, or a class broken. */
@@ -107,12 +90,7 @@ final class ProgramCopies {
             CachePressure.turnEnded();
         }
 
-        @Override
-        public void noteThrown(Throwable error) {
-            jar.noteThrown(error);
-        }
-
-        private Copy copy() {
+        private Code copy() {
             if (copy == null) {
                 copy = copyFor(user);
             }

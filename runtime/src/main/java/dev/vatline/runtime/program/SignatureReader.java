@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.bytecode.StackEffect;
 import dev.vatline.runtime.program.Signature.Parameter;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteMethod;
@@ -7,7 +8,6 @@ import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.LocalVariableInfo;
 import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -116,10 +116,7 @@ final class SignatureReader {
     /** Maven, Gradle and Kotlin's compiler keep local variables' names unless they are told not to. */
     private static Optional<Utf8Entry> variableName(MethodModel method, int position) {
         int slot = 1
-                + method.methodTypeSymbol().parameterList().stream()
-                        .limit(position)
-                        .mapToInt(type -> TypeKind.from(type).slotSize())
-                        .sum();
+                + StackEffect.slotsOf(method.methodTypeSymbol().parameterList().subList(0, position));
         return method.code().flatMap(body -> body.findAttribute(Attributes.localVariableTable())).stream()
                 .flatMap(table -> table.localVariables().stream())
                 .filter(variable -> variable.slot() == slot && variable.startPc() == 0)

@@ -3,15 +3,11 @@ package dev.vatline.runtime.program;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -41,23 +37,10 @@ final class StartedWork {
     private Set<String> of(List<CodeReach.Method> roots, Class<?> type) {
         return code.runBy(roots, type).stream()
                 .flatMap(method -> code.instructions(method).stream())
-                .flatMap(instruction -> startedBy(instruction, type.getClassLoader()))
+                .flatMap(OwnCode::called)
+                .filter(OwnCode.Callee::isByInterface)
+                .flatMap(callee -> describe(callee.owner(), callee.name(), type.getClassLoader()))
                 .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    private Stream<String> startedBy(Instruction instruction, ClassLoader loader) {
-        return switch (instruction) {
-            case InvokeInstruction call
-            when call.opcode() == Opcode.INVOKEINTERFACE ->
-                describe(call.owner().asInternalName(), call.name().stringValue(), loader);
-            case InvokeDynamicInstruction reference ->
-                reference.bootstrapArgs().stream()
-                        .flatMap(argument -> argument instanceof DirectMethodHandleDesc method
-                                        && method.kind() == DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL
-                                ? describe(CodeReach.ownerOf(method), method.methodName(), loader)
-                                : Stream.empty());
-            default -> Stream.empty();
-        };
     }
 
     private Stream<String> describe(String owner, String name, ClassLoader loader) {

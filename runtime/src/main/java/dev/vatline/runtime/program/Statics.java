@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.program.Constancy.Changeable;
+import dev.vatline.runtime.vat.ObjectType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractCollection;
@@ -140,7 +141,8 @@ final class Statics {
     }
 
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
-        Object value = read(field, owner);
+        field.setAccessible(true);
+        Object value = ObjectType.get(field, owner);
         int levels = constancy.openLevels(value);
         if (value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
             for (Site site : loadsInTurns(field)) {
@@ -191,14 +193,5 @@ final class Statics {
 
     private List<Site> accesses(Field field) {
         return places.accesses(SourceLines.nameOf(field.getDeclaringClass()), field.getName());
-    }
-
-    private static @Nullable Object read(Field field, @Nullable Object owner) {
-        try {
-            field.setAccessible(true);
-            return field.get(owner);
-        } catch (IllegalAccessException error) {
-            throw new IllegalStateException(error);
-        }
     }
 }

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Spliterator;
 import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collector;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -66,15 +65,11 @@ public final class Streams {
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(Function<T, K> keys, Function<T, V> values) {
-        return toNewKeys(LinkedHashMap::new, keys, values);
-    }
-
-    static <T, K, V> Collector<T, ?, Map<K, V>> toNewKeys(
-            Supplier<Map<K, V>> empty, Function<T, K> keys, Function<T, V> values) {
-        return Collector.of(empty, (all, item) -> putNew(all, keys.apply(item), values.apply(item)), (all, more) -> {
-            more.forEach((key, value) -> putNew(all, key, value));
-            return all;
-        });
+        return Collector.of(
+                LinkedHashMap::new, (all, item) -> putNew(all, keys.apply(item), values.apply(item)), (all, more) -> {
+                    more.forEach((key, value) -> putNew(all, key, value));
+                    return all;
+                });
     }
 
     private static <K, V> void putNew(Map<K, V> all, K key, V value) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.PerClass;
 import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -18,17 +19,14 @@ import java.util.StringJoiner;
 
 /** Finds the constructor that a blueprint's arguments are for. They have kinds, such as whole number or text, and no classes. */
 final class Construction {
-    private static final ClassValue<List<RemoteMethod>> CONSTRUCTORS = new ClassValue<>() {
-        @Override
-        protected List<RemoteMethod> computeValue(Class<?> type) {
-            Constructor<?>[] all = type.getDeclaredConstructors();
-            return Arrays.stream(all)
-                    .filter(constructor -> all.length == 1 || !Modifier.isPrivate(constructor.getModifiers()))
-                    .sorted(Comparator.comparing(Constructor::toString))
-                    .map(RemoteMethod::of)
-                    .toList();
-        }
-    };
+    private static final ClassValue<List<RemoteMethod>> CONSTRUCTORS = new PerClass<>(type -> {
+        Constructor<?>[] all = type.getDeclaredConstructors();
+        return Arrays.stream(all)
+                .filter(constructor -> all.length == 1 || !Modifier.isPrivate(constructor.getModifiers()))
+                .sorted(Comparator.comparing(Constructor::toString))
+                .map(RemoteMethod::of)
+                .toList();
+    });
 
     private Construction() {}
 

@@ -48,9 +48,8 @@ final class Contents {
         } else if (value instanceof Ready.Fulfilled<?> promise) {
             collect(promise.value(), found);
         } else if (value instanceof Record) {
-            RecordType type = RecordType.of(value.getClass());
-            for (int i = 0; i < type.names().size(); i++) {
-                collect(type.component(value, i), found);
+            for (Object component : RecordType.of(value.getClass()).components(value)) {
+                collect(component, found);
             }
         }
     }

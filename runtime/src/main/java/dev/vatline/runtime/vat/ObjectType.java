@@ -7,6 +7,7 @@ import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.Label;
 import dev.vatline.values.Migrator;
+import dev.vatline.values.PerClass;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
 import dev.vatline.values.Shape;
@@ -37,12 +38,7 @@ public final class ObjectType {
      */
     public record TableSlot(String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {}
 
-    private static final ClassValue<ObjectType> TYPES = new ClassValue<>() {
-        @Override
-        protected ObjectType computeValue(Class<?> type) {
-            return new ObjectType(type);
-        }
-    };
+    private static final ClassValue<ObjectType> TYPES = new PerClass<>(ObjectType::new);
 
     private final Class<?> type;
     private final String savedName;
@@ -178,7 +174,7 @@ public final class ObjectType {
         }
     }
 
-    static @Nullable Object get(Field field, Object instance) {
+    public static @Nullable Object get(Field field, @Nullable Object instance) {
         try {
             return field.get(instance);
         } catch (IllegalAccessException error) {

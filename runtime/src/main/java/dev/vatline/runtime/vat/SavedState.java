@@ -79,9 +79,8 @@ public final class SavedState {
             out.appendRepeats();
             out.endList();
         });
-        SharedValues shared = sharedIn(state);
-        if (shared != null) {
-            requireShared(state, shared, object.type(), scope);
+        if (isShared(state)) {
+            var _ = fieldsIn(state, object.type(), scope);
         }
         Repeats written = noted[0];
         if (written != null) {
@@ -92,20 +91,7 @@ public final class SavedState {
 
     /** The collections in the fields, as reading them makes them. */
     private static Repeats readBack(Value state, ObjectType type, TurnScope scope) {
-        SharedValues shared = sharedIn(state);
-        List<@Nullable Object> values = new ArrayList<>();
-        ValueReader.read(state, scope, in -> {
-            if (shared != null) {
-                in.share(shared);
-            }
-            in.expectSaved();
-            skipItems(in, USUAL_ITEMS - 1);
-            for (ObjectType.Slot slot : type.slotsInOrder()) {
-                in.nextField();
-                values.add(in.value(slot.shape()));
-            }
-            return type;
-        });
+        List<@Nullable Object> values = fieldsIn(state, type, scope);
         @Nullable Repeats[] noted = new Repeats[1];
         ValueWriter.write(scope, out -> {
             out.keepSharing();
@@ -115,32 +101,36 @@ public final class SavedState {
         return Objects.requireNonNull(noted[0]);
     }
 
-    private static @Nullable SharedValues sharedIn(Value state) {
-        if (ValueReader.listSize(state) != USUAL_ITEMS + 1) {
-            return null;
-        }
-        return ValueReader.read(state, null, in -> {
-            skipItems(in, USUAL_ITEMS);
-            return new SharedValues(in);
-        });
-    }
-
-    /** Reads the state back, to check that fields which share an object have types that let them share it again. */
-    private static void requireShared(Value state, SharedValues shared, ObjectType type, TurnScope scope) {
-        ValueReader.read(state, scope, in -> {
+    /** Reads back what was just written. Throws unless fields that share an object have types that let them share it again. */
+    private static List<@Nullable Object> fieldsIn(Value state, ObjectType type, TurnScope scope) {
+        SharedValues shared = sharedIn(state);
+        return ValueReader.read(state, scope, in -> {
+            List<@Nullable Object> values = new ArrayList<>();
             in.share(shared);
             in.expectSaved();
             skipItems(in, USUAL_ITEMS - 1);
             for (ObjectType.Slot slot : type.slotsInOrder()) {
                 in.nextField();
-                in.value(slot.shape());
-                try {
-                    shared.requireAllShared();
-                } catch (ValueException error) {
-                    throw error.in(place(type, slot.label().text()));
+                values.add(in.value(slot.shape()));
+                if (shared != null) {
+                    shared.requireAllShared(() -> place(type, slot.label().text()));
                 }
             }
-            return type;
+            return values;
+        });
+    }
+
+    private static boolean isShared(Value state) {
+        return ValueReader.listSize(state) == USUAL_ITEMS + 1;
+    }
+
+    private static @Nullable SharedValues sharedIn(Value state) {
+        if (!isShared(state)) {
+            return null;
+        }
+        return ValueReader.read(state, null, in -> {
+            skipItems(in, USUAL_ITEMS);
+            return new SharedValues(in);
         });
     }
 

@@ -18,6 +18,7 @@ import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
+import dev.vatline.values.Values;
 import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -251,14 +252,7 @@ public final class TurnRunner {
     }
 
     private static boolean isConstruction(TurnScope scope) {
-        try {
-            return ValueReader.read(scope.delivery().message(), scope, in -> {
-                in.startList();
-                return in.nextName().equals(Order.CONSTRUCTOR);
-            });
-        } catch (ValueException _) {
-            return false;
-        }
+        return Values.methodOf(scope.delivery().message()).equals(Order.CONSTRUCTOR);
     }
 
     /** The program's innermost line in an exception's stack trace, if it has one. */

@@ -91,15 +91,12 @@ public interface FrontDesk extends Remote {
      */
     Promise<ProgramInfo> deploy(String program, byte[] jar, Intent intent, Optional<List<String>> reach);
 
-    /** Fails as {@link #deploy} would, and changes nothing. */
-    Promise<Void> check(String program, byte[] jar, Intent intent);
-
     /** As {@link #deploy}, with what the deployer vouches for. */
     Promise<ProgramInfo> deployWith(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options);
 
     /** Fails as {@link #deployWith} would, and changes nothing. */
-    Promise<Void> checkWith(String program, byte[] jar, Intent intent, DeployOptions options);
+    Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options);
 
     /** Returns to an earlier version: by default, the one that was running before this one. */
     Promise<ProgramInfo> rollBack(String program, Optional<Integer> version);
