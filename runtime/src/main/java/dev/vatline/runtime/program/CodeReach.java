@@ -449,11 +449,11 @@ final class CodeReach {
                 .findFirst();
     }
 
-    /** The class and its ancestors, as far as they are the program's. */
+    /** The class and its ancestors, as far as they are the program's. In a jar that has yet to be loaded, they can form a ring. */
     private List<String> lineage(String name) {
         List<String> lineage = new ArrayList<>();
         for (ClassModel level = modelOf(name);
-                level != null;
+                level != null && !lineage.contains(level.thisClass().asInternalName());
                 level = modelOf(
                         level.superclass().map(ClassEntry::asInternalName).orElse(""))) {
             lineage.add(level.thisClass().asInternalName());

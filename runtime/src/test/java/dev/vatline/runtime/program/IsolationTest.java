@@ -181,4 +181,13 @@ class IsolationTest {
         assertThatThrownBy(() -> LoadedProgram.load(Jars.zip(Map.of("zeros", new byte[33 << 20]))))
                 .hasMessageContaining("unpacks to more than");
     }
+
+    @Test
+    void classesOfTwoBuildsThatExtendEachOtherAreRefused() {
+        Map<String, byte[]> classes = Jars.classes(
+                "class App extends Durable<Void> { void f() { new A(); } } class A extends B { int n = 1; } class B {}");
+        classes.put(
+                "app/B.class", Jars.classes("class A {} class B extends A {}").get("app/B.class"));
+        assertThatThrownBy(() -> LoadedProgram.load(Jars.zip(classes))).hasMessageContaining("ClassCircularityError");
+    }
 }
