@@ -71,6 +71,10 @@ These verdicts are model-labelled, and the libraries' sources were not read. Tim
 The rest were lookup tables, lazy hash codes, buffers and caches. A list of some 800 fields would be out of date with each library's next release, so `ReviewedLibraries` lists packages and their setters instead.
 A later release that adds a setter is not noticed. Listed libraries' classes are not initialized by the check, so they cost it nothing.
 
+That missed objects that a library hands out, such as the map from `ToStringStyle.getRegistry()`. A second pass read every public static field and called every public static method without parameters twice.
+It listed each shared array, collection that took an item, and object with a setter. Those that can really change, and are not Kotlin's internals, are now refused like setters.
+So is reflection on fields and methods outside the listed libraries. Guarding it in the turn was rejected, since a static method that reflection calls can change anything.
+
 iban4j is not listed: it is proved constant, once the check knows that `Arrays.asList` is a view. Code that only static initializers call may fill a table.
 A first version took a field for changed when a subclass had a constant of the same name.
 

@@ -20,13 +20,17 @@ final class ReviewedLibraries {
             | org/apache/commons/(codec|collections4|csv|io|lang3|math3|text|validator) )/.*
             """, Pattern.COMMENTS);
 
-    /** The members that change what later turns get from their library. */
+    /** The members that change what later turns get from a library, or hand out something that does. Reflection can do either. */
     private static final Pattern SETTERS = Pattern.compile("""
-              (com/fasterxml|tools)/jackson/(core/\\w+\\.overrideDefault | databind/util/StdDateFormat\\.set).*
+              java/lang/( reflect/Field\\.[gs]et(Boolean|Byte|Char|Double|Float|Int|Long|Short)? | reflect/Method\\.invoke
+                        | invoke/MethodHandles.Lookup\\.(findStatic|unreflect).* )
+            | (com/fasterxml|tools)/jackson/( core/(\\w+\\.overrideDefault | io/CharTypes\\.get | util/InternCache\\.instance)
+                                            | databind/.*(StdDateFormat\\.(getDefault|instance|set) | \\.getDateFormat) ).*
             | org/joda/money/CurrencyUnit\\.register.*
-            | org/apache/commons/( codec/language/Soundex\\.setMaxLength
-                                 | lang3/(CharSet\\.COMMON | builder/\\w+\\.setDefaultStyle | time/CalendarUtils\\.INSTANCE)
-                                 | math3/(genetics/\\w+\\.[gs]etRandomGenerator | util/BigReal\\.set.*)
+            | org/apache/commons/( codec/language/Soundex\\.setMaxLength | io/input/NullInputStream\\.INSTANCE
+                                 | lang3/( ArrayUtils\\.SOFT_MAX.* | CharSet\\.COMMON | builder/\\w+\\.(getRegistry|setDefaultStyle)
+                                         | reflect/\\w+\\.\\w+Static.* | time/CalendarUtils\\.INSTANCE )
+                                 | math3/(genetics/\\w+\\.[gs]etRandomGenerator | .*\\.DEFAULT_RANDOMGENERATOR | util/BigReal\\.set.*)
                                  | validator/routines/\\w+\\.(setValidator|updateTLDOverride) )
             """, Pattern.COMMENTS);
 

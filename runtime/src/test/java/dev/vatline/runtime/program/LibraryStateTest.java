@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A jar is not deployed if a library could carry state from one turn to another. */
 @Isolated
@@ -62,6 +63,8 @@ class LibraryStateTest {
             gson     | Gson S = new GsonBuilder().setFieldNamingStrategy(FieldNamingPolicy.IDENTITY).registerTypeAdapter(Long.class, new JsonSerializer<Long>() { int n; public JsonElement serialize(Long v, java.lang.reflect.Type t, JsonSerializationContext c) { return new JsonPrimitive(n++); } }).create() | result = S.toJson(1L); | app.App.S
             jackson2 | ObjectMapper S = new ObjectMapper() | result = S.enable(SerializationFeature.INDENT_OUTPUT).writeValueAsString(1); | com.fasterxml.jackson.databind.ObjectMapper.enable
             lang     | int S = 1 | ToStringBuilder.setDefaultStyle(ToStringStyle.JSON_STYLE); | org.apache.commons.lang3.builder.ToStringBuilder.setDefaultStyle
+            lang     | int S = 1 | ToStringStyle.getRegistry().put("a", 1); | org.apache.commons.lang3.builder.ToStringStyle.getRegistry
+            jackson2 | int S = 1 | com.fasterxml.jackson.core.io.CharTypes.get7BitOutputEscapes()[47] = -1; | com.fasterxml.jackson.core.io.CharTypes.get7BitOutputEscapes
             money    | int S = 1 | CurrencyUnit.registerCurrency("BTC", -1, 8, true);         | org.joda.money.CurrencyUnit.registerCurrency
             """)
     void whatAFailedTurnWouldLeaveInALibraryIsRefusedUnlessVouchedFor(
@@ -118,6 +121,21 @@ class LibraryStateTest {
             """)
     void aLibraryThatProvablyHasOnlyConstantsNeedsNoOption(String members) {
         assertThat(run(withLibrary(members))).isEqualTo(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Lib.class.getDeclaredField(\"n\").setInt(null, n + 1)",
+                "Lib.class.getDeclaredMethod(\"add\").invoke(null)",
+                "((int[]) Lib.class.getDeclaredField(\"N\").get(null))[0]++",
+                "java.lang.invoke.MethodHandles.lookup().findStaticSetter(Lib.class, \"n\", int.class).invoke(n + 1)"
+            })
+    void aLibraryThatReflectsNeedsTheDeployersWord(String change) {
+        byte[] jar = withLibrary("static int n; static final int[] N = {0}; static void add() { n++; }"
+                + " public static int next() { try { " + change + "; } catch (Throwable _) {} return n + N[0]; }");
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:java.lang.");
+        assertThat(run(jar, "cache:java.lang")).isEqualTo(1L);
     }
 
     @Test
