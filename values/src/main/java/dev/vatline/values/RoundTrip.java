@@ -65,6 +65,7 @@ public final class RoundTrip {
     /** The immutable collections that are saved. Nobody else can extend these classes. */
     private static final Pattern FROZEN = Pattern.compile("""
             java\\.util\\.(ImmutableCollections\\$\\w+ | Collections\\$(Empty|Singleton|Copies)(List|Set|Map))
+            | java\\.util\\.stream\\.Collectors\\$Partition
             | com\\.google\\.common\\.collect\\.Immutable(Collection|Map)
             | kotlin\\.collections\\.(Empty(List|Set|Map) | builders\\.(List|Set|Map)Builder)
             | kotlin\\.enums\\.EnumEntriesList""", Pattern.COMMENTS);

@@ -32,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,7 @@ class JdkViewsTest {
         private Collection<String> otherItems;
         private Map<String, String> entries;
         private Map<String, String> otherEntries;
+        private Map<Boolean, List<String>> parts;
         private final Map<DayOfWeek, String> hours = Collections.synchronizedMap(new EnumMap<>(DayOfWeek.class));
         private final Set<DayOfWeek> days = Collections.synchronizedSet(EnumSet.noneOf(DayOfWeek.class));
 
@@ -141,6 +143,13 @@ class JdkViewsTest {
                 case "partOfFrozen" -> {
                     entries = otherEntries = Collections.unmodifiableMap(new HashMap<>(ENTRIES));
                     otherItems = entries.keySet();
+                }
+                case "partition" -> {
+                    parts = ITEMS.stream().collect(Collectors.partitioningBy("a"::equals));
+                    return Promise.of("kept");
+                }
+                case "parts" -> {
+                    return Promise.of(parts.toString());
                 }
                 case "recent" -> entries = RECENT;
                 case "wrappedRecent" -> entries = Collections.synchronizedMap(RECENT);
@@ -179,6 +188,12 @@ class JdkViewsTest {
         assertThat(bench.ask(shop, "keep", kind, false)).isEqualTo("kept");
         assertThatThrownBy(() -> bench.ask(shop, "keep", kind, true))
                 .hasMessageFindingMatch("field Shop.other\\w+: it is a view of (items|entries),");
+    }
+
+    @Test
+    void theMapThatPartitionsAStreamIsSaved() {
+        assertThat(bench.ask(shop, "run", "partition")).isEqualTo("kept");
+        assertThat(bench.ask(shop, "run", "parts")).isEqualTo("{false=[b], true=[a]}");
     }
 
     @ParameterizedTest
