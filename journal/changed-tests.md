@@ -27,7 +27,7 @@ it could be done, the old form was run again on the product as it is.
 |---|---|---|
 | `StoreTest.itAlsoSkips*` demanded that two restores' counters never meet | `TwinRestoresTest` makes them meet, and demands that every id for the outside differs | [No counter can promise that](ids-across-restores.md) |
 | Six cases of `ResultsAcrossVersionsTest` and `WrongPromiseTest` demanded that a step fails, and the rest that it parks in certain versions | All demand that it is parked alone | [Steps no longer have versions](unreadable-results.md) |
-| The oracle demanded that a waiting step runs before calls through its promise | It excuses a step once that has been parked alone | That is the stated rule. It must still run exactly once |
+| `WrongPromiseTest` and `UnfinishedWorkTest` parked a step with an object of its own vat, and one case let a call through that promise pass the step | They park it with another value, and such a call follows the step | [Resolution first](unreadable-results.md) |
 | `TimersTest` demanded that a client's unsealed timer works | It is refused, and works from fields, rows, keys and steps | It cannot be told from a guess |
 | `SharedAsWiderTypeTest` and `GatewayIT` each had a case that was expected to fail | The first, and `errors.test.js`, assert the refusal, its type or certainty, and its message | Both are stated behaviour |
 

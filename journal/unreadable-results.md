@@ -11,10 +11,19 @@ parking it let any caller stop the object. Four fixes in a row guessed between t
 | Always park the object | Any caller stops it. |
 | **Always park the step alone** | Chosen. Nothing is guessed, and nothing lost. Steps no longer record a version, which saves four bytes each. |
 
-**How.** The step stays among its vat's continuations, with an empty stall under its own id, so moves and the end of a vat find it as they find any other. A retry only makes it ready again.
+**How.** The step stays among its vat's continuations, and has a stall to itself under its own id. So moves, the end of a vat and calls through its promises treat it as any stalled step. A retry only makes it ready again.
 
-**What was dropped.** A first trial queued the step in its own stall, with the promises that it awaited. Calls that come through such a promise wait for a stalled step. So a caller could still have stopped the object, by resolving its
-mistyped promise to that object and calling through it. `WrongPromiseTest.aCallThroughTheWrongPromise*` pins that. The trial also told the two kinds of parking apart by the failure's type, which a program chooses.
+**Resolution first.** A call that comes through a promise must follow the step that awaited it. Later calls to the same object must follow that call, since a vat cannot tell which of them E-order puts behind it.
+So a caller that passes the object itself for a number, and goes on calling through that promise, would stop the object.
+
+| Option | Verdict |
+|---|---|
+| Let such calls pass the step | Built first, and undone: it broke a stated guarantee, and the oracle had to excuse it. With the excuse removed, the random runs fail. |
+| Park the object if a call could come through | The commonest mistake, a reference for a number, stops it again. |
+| Refuse such calls | A step that only waits for an upgrade would cost other callers their calls. |
+| **Such calls wait, and an object of the step's own vat fails the step** | Chosen. No call comes through data, a failure or another vat's object. No upgrade that the check can prove safe turns data into an object, so failing guesses nothing. |
+
+A step that awaits one promise, and cannot read that one, now stops nothing. One that also awaited a promise of its vat's own object stops that object if a call comes through it. That is a known issue.
 
 The random runs found one mistake in the chosen design at once: a step that was first parked with its object, and then alone, kept its object's name, so a retry woke the wrong stall.
 

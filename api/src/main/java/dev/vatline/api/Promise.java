@@ -42,7 +42,7 @@ public interface Promise<T extends @Nullable Object> extends Remote {
      * The value.
      *
      * @throws Failure if the promise failed, or its value does not have the declared type. The latter also parks a step,
-     *     even if it is caught.
+     *     even if it is caught, unless the value is an object of the same vat.
      * @throws IllegalStateException if it has not settled
      */
     T get();

@@ -61,7 +61,7 @@ public sealed interface Event {
     /** The turn for a message or a wait was undone by a fault, and is to run again before the object's others. */
     record Parked(String id, Ref object) implements Event {}
 
-    /** A wait's turn was undone, and is to run again. Nothing waits for it meanwhile. */
+    /** A wait's turn was undone, and is to run again. Its object's other turns need not wait for it. */
     record ParkedAlone(String id) implements Event {}
 
     /** Someone asked for a vat to be ended. From some moment on, its calls and waits may come to nothing. */

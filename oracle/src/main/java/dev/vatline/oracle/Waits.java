@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * A wait that is not cancelled ends once, when it is due. A vat that is waiting for one promise, and has not been told
- * of it, is woken, or has its turn parked alone, before any message that comes through that promise.
+ * of it, is woken before any message that comes through that promise.
  */
 final class Waits {
     private final Facts facts;
@@ -48,7 +48,6 @@ final class Waits {
                 case Event.Awaited wait -> begin(wait, told);
                 case Event.Cancelled(String id) -> open.remove(id);
                 case Event.Woken(String id, List<Ref> untold) -> wake(id, untold, step.timeMillis());
-                case Event.ParkedAlone(String id) -> firstInLine.values().forEach(ids -> ids.removeIf(id::equals));
                 case Event.Delivered delivered -> deliver(delivered.message(), delivered.object());
                 default -> {}
             }

@@ -175,6 +175,8 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             return null;
         }
         throw handle.scope()
-                .unreadable(ValueException.wrongType("expected " + shape.describe() + ", but got a reference"));
+                .misplaced(
+                        object.name(),
+                        ValueException.wrongType("expected " + shape.describe() + ", but got a reference"));
     }
 }

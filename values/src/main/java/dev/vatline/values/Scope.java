@@ -50,6 +50,11 @@ public interface Scope {
         return error;
     }
 
+    /** What to throw when a promise of data has led to an object. */
+    default RuntimeException misplaced(long object, ValueException error) {
+        return unreadable(error);
+    }
+
     /** Whether a version of the program that came after the running one may have saved what is read in an order of its own. */
     default boolean mayBeRolledBack() {
         return false;

@@ -96,7 +96,7 @@ public enum Space {
     STALLS(40),
     /** (object, index): a call in a stall. */
     STALLED_CALLS(41),
-    /** (object, index): a continuation in a stall. */
+    /** (object, or step that is parked alone; index): a continuation in a stall. */
     STALLED_STEPS(42),
     /** (vat, promise): how many continuations in stalls awaited it. */
     STALLED_PROMISES(43),

@@ -95,6 +95,11 @@ public interface Delivery {
         return timer;
     }
 
+    /** Whether an object is in this turn's vat. */
+    default boolean isInVat(long object) {
+        return object == object();
+    }
+
     /** Whether this is the plain id of a step that still waits, and was saved before its vat sealed its timers. */
     default boolean isUnsealedTimer(long timer) {
         return false;

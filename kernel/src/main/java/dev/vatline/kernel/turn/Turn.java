@@ -36,7 +36,7 @@ public record Turn(List<Act> acts, Outcome outcome, Parked parked, long resolver
         return new Turn(List.of(), why, Parked.WITH_ITS_OBJECT, Names.NONE);
     }
 
-    /** A step that is parked by something that a stranger can cause, and so must hold up nothing else. */
+    /** A step that is parked by something that a stranger can cause, and so must not hold up its object. */
     public static Turn parkedAlone(Outcome.Failure why) {
         return new Turn(List.of(), why, Parked.ALONE, Names.NONE);
     }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * follow her step, so it stalls him, and his later calls wait behind it. His steps go on. A step only ever waits for a
  * turn of its own object, so stalls cannot wait for each other in a ring.
  *
- * <p>A step that is {@linkplain Turn.Parked#ALONE parked alone} is in no queue, and holds up nothing. It has an empty stall under
- * its own id, by which a move or the end of its vat finds it. A retry makes it ready again, as a promise that settles would.
+ * <p>A step that is {@linkplain Turn.Parked#ALONE parked alone} has a stall to itself, under its own id. So its object goes on,
+ * while calls through its promises follow it as they follow any stalled step. A retry makes it ready again.
  */
 public final class Parking {
     /** What waits for one object. It keeps the object alive. */
@@ -157,7 +157,7 @@ public final class Parking {
     public void resume(Vat vat, long id, Continuation step) {
         Stall stall = stalls.edit(vat.id, step.object);
         if (stall != null) {
-            pushStep(vat, stall, id, step);
+            pushStep(vat, step.object, stall, id, step);
             if (stall.parked == Names.NONE) {
                 // Each step that arrives lets one out, so that a loop of steps cannot keep the stall from emptying.
                 runStep(vat, step.object, stall);
@@ -167,7 +167,7 @@ public final class Parking {
         Turn attempt = tryStep(vat, id, step, 0);
         if (attempt != null) {
             stall = stall(vat, step.object);
-            pushStep(vat, stall, id, step);
+            pushStep(vat, step.object, stall, id, step);
             park(vat, stall, id, step.object, false, attempt);
         }
     }
@@ -314,7 +314,11 @@ public final class Parking {
         }
         Turn attempt = turns.resume(vat, id, step, pardonedMillis);
         if (attempt != null && attempt.parked() == Turn.Parked.ALONE) {
-            park(vat, stalls.editOrAdd(vat.id, id, Stall::new), id, id, false, attempt);
+            Stall own = stalls.editOrAdd(vat.id, id, Stall::new);
+            if (!wasAlone) {
+                pushStep(vat, id, own, id, step);
+            }
+            park(vat, own, id, id, false, attempt);
             return null;
         }
         if (wasAlone) {
@@ -355,7 +359,9 @@ public final class Parking {
     }
 
     private void unparkAlone(Vat vat, long id) {
-        unpark(Objects.requireNonNull(stalls.remove(vat.id, id)));
+        Stall own = Objects.requireNonNull(stalls.remove(vat.id, id));
+        popStep(vat, id, own);
+        unpark(own);
     }
 
     private void failParked(Vat vat, Stall stall, ParkedTurns.Row parked) {
@@ -422,17 +428,17 @@ public final class Parking {
         return new Outcome.Reference(object).equals(protocol.clists.outcome(vat.id, promise));
     }
 
-    private void pushStep(Vat vat, Stall stall, long id, Continuation step) {
+    private void pushStep(Vat vat, long owner, Stall stall, long id, Continuation step) {
         long[] promises = Arrays.stream(step.awaited()).filter(Names::isPromise).toArray();
-        steps.push(step.object, stall.steps, new StalledStep(id, promises));
+        steps.push(owner, stall.steps, new StalledStep(id, promises));
         protocol.clists.mention(vat.id, promises);
         for (long promise : promises) {
             awaited.put(vat.id, promise, Objects.requireNonNullElse(awaited.peek(vat.id, promise), 0L) + 1);
         }
     }
 
-    private void popStep(Vat vat, long object, Stall stall) {
-        long[] promises = steps.pop(object, stall.steps).promises;
+    private void popStep(Vat vat, long owner, Stall stall) {
+        long[] promises = steps.pop(owner, stall.steps).promises;
         for (long promise : promises) {
             long others = Objects.requireNonNull(awaited.remove(vat.id, promise)) - 1;
             if (others > 0) {

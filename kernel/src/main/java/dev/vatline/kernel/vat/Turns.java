@@ -480,6 +480,12 @@ public final class Turns {
         }
 
         @Override
+        public boolean isInVat(long object) {
+            Export export = protocol.exports.find(object);
+            return export != null && export.vat() == vat.id;
+        }
+
+        @Override
         public boolean isUnsealedTimer(long timer) {
             TimerSeal seal = timerSeal();
             return seal != null && timer != stepId && seal.isNewerThan(continuations.peek(vat.id, timer));

@@ -11,6 +11,7 @@ import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Value;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,10 +108,11 @@ public final class VatTally {
 
     private static void readStalls(Rows rows, Tally tally) {
         Set<Key> triedCalls = new HashSet<>();
+        Map<Long, Long> vatOfStep = new HashMap<>();
         Space.STALLS.forEach(rows, (key, in) -> {
             Parking.Stall stall = Parking.Stall.read(in);
             if (Parking.isOfOneStep(key.minor())) {
-                tally.named(key.minor());
+                vatOfStep.put(key.minor(), key.major());
             } else {
                 tally.hold(key.minor(), 1);
             }
@@ -133,7 +135,7 @@ public final class VatTally {
         Space.STALLED_STEPS.forEach(
                 rows,
                 (key, in) -> tally.mention(
-                        tally.vatOf(key.major(), Names.NONE),
+                        tally.vatOf(key.major(), vatOfStep.getOrDefault(key.major(), Names.NONE)),
                         Names.NONE,
                         Parking.StalledStep.read(in).promises()));
     }

@@ -33,9 +33,9 @@ record ParkedWaits(Probe probe, Trail trail) {
             for (Fact.StalledStep step : probe.read(kernel, awaiting, Fact.StalledStep.class)) {
                 Fact.Stalled other = probe.row(kernel, Space.STALLS, stall.vat(), step.object(), Fact.Stalled.class);
                 if (other != null && other.parked() != Names.NONE) {
-                    String text =
-                            "its first call came through " + Names.show(promise) + ", so it must follow a step of "
-                                    + Names.show(step.object()) + " that awaited that promise";
+                    String whose = step.object() == step.id() ? "a step" : "a step of " + Names.show(step.object());
+                    String text = "its first call came through " + Names.show(promise) + ", so it must follow " + whose
+                            + " that awaited that promise";
                     trail.add(
                             Wait.Kind.STALLED, kernel, step.object(), null, text, () -> parked(kernel, other.parked()));
                     return;

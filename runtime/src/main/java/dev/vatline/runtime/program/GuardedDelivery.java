@@ -97,6 +97,12 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean isInVat(long object) {
+        requireHeadroom();
+        return read(() -> kernel.isInVat(object));
+    }
+
+    @Override
     public boolean isUnsealedTimer(long timer) {
         requireHeadroom();
         return read(() -> kernel.isUnsealedTimer(timer));

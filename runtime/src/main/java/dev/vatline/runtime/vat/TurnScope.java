@@ -193,12 +193,22 @@ public final class TurnScope implements Scope {
      */
     @Override
     public RuntimeException unreadable(RuntimeException error) {
-        if (Names.isHost(delivery.object())) {
-            return error;
-        }
+        return Names.isHost(delivery.object()) ? error : setAside(cannotRead(error));
+    }
+
+    /**
+     * Calls through a promise of this vat's own object would have to follow a parked step, and all later calls to that object would
+     * follow them. So the step fails.
+     */
+    @Override
+    public RuntimeException misplaced(long object, ValueException error) {
+        return !Names.isHost(delivery.object()) && delivery.isInVat(object) ? cannotRead(error) : unreadable(error);
+    }
+
+    private Failure cannotRead(RuntimeException error) {
         Outcome.Failure why = Outcomes.threw(error, origin());
-        return setAside(new Failure(
-                Failure.Certainty.UNKNOWN, why.type(), "a promise's value cannot be read: " + why.message(), origin()));
+        return new Failure(
+                Failure.Certainty.UNKNOWN, why.type(), "a promise's value cannot be read: " + why.message(), origin());
     }
 
     /** Returns what to throw. It fails a call, whose caller is told, and parks a step alone. */

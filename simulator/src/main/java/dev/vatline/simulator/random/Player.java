@@ -14,6 +14,7 @@ import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Stage;
 import dev.vatline.oracle.program.Voice;
 import dev.vatline.values.References;
+import dev.vatline.values.ValueException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -73,9 +74,9 @@ final class Player extends Durable<Cues> implements Performer, Cues {
             TurnVoice voice = new TurnVoice();
             Actor.parkedAlone(new Part(voice, this).self(), voice.unpack(message))
                     .forEach(voice::note);
-            var _ = References.promise(
-                            Objects.requireNonNull(References.handleOf(export(Performer.class, this))), Long.class)
-                    .get();
+            throw Objects.requireNonNull(References.handleOf(export(Performer.class, this)))
+                    .scope()
+                    .unreadable(ValueException.wrongType("misread"));
         }
         try {
             hear(message);

@@ -269,7 +269,9 @@ class UnfinishedWorkTest {
 
     @Test
     void whyNamesAStepThatIsParkedAlone() {
-        Promise<?> result = References.call(worker, "echoLater", List.of(worker));
+        Deferred<String> text = client.newPromise();
+        text.resolver().resolve("five");
+        Promise<?> result = References.call(worker, "echoLater", List.of(text.promise()));
         world.run(Duration.ofSeconds(5));
 
         Explanation why = Why.explain(probe(), Office.name(result));

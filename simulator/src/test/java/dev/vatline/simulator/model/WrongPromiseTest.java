@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call cannot check a promise that it is given, so a value of the wrong type must not stop its object. */
 class WrongPromiseTest {
@@ -29,6 +30,8 @@ class WrongPromiseTest {
         Promise<String> describeLater(Promise<List<Long>> amounts);
 
         Promise<Boolean> askLater(Promise<Long> amount);
+
+        Promise<Long> addAfter(Promise<Long> amount, Promise<Till> other);
     }
 
     interface TillSteps {
@@ -45,6 +48,11 @@ class WrongPromiseTest {
         @Override
         public Promise<Long> addLater(Promise<Long> amount) {
             return after(amount).add(amount);
+        }
+
+        @Override
+        public Promise<Long> addAfter(Promise<Long> amount, Promise<Till> other) {
+            return after(amount, other).add(amount);
         }
 
         @Override
@@ -84,7 +92,9 @@ class WrongPromiseTest {
 
     @Test
     void aWrongValueHoldsUpOnlyItsOwnStepUntilAnOperatorFailsIt() {
-        List<Promise<Long>> results = Stream.of(till, "ok", 1.5, List.of(1), true, BigInteger.TEN.pow(30))
+        Till stranger = client.await(client.create(
+                "stranger", Till.class, Blueprint.of(SavedTill.class).onKernel(0)));
+        List<Promise<Long>> results = Stream.of(stranger, "ok", 1.5, List.of(1), true, BigInteger.TEN.pow(30))
                 .map(wrong -> till.addLater(promiseOf(wrong)))
                 .toList();
         world.run(Duration.ofSeconds(1));
@@ -113,16 +123,59 @@ class WrongPromiseTest {
     }
 
     @Test
-    void aCallThroughTheWrongPromiseDoesNotWaitForItsStep() {
+    void anObjectOfItsOwnVatForDataFailsTheStepSoThatCallsThroughThePromiseGoOn() {
         Deferred<Till> itself = client.newPromise();
-        var _ = References.call(till, "addLater", List.of(itself.promise()));
+        Promise<?> step = References.call(till, "addLater", List.of(itself.promise()));
         Promise<Long> through = itself.promise().as(Till.class).addLater(promiseOf(2));
         world.run(Duration.ofSeconds(1));
 
         itself.resolver().resolve(till);
 
         assertThat(client.await(through)).isEqualTo(2);
-        assertThat(parked()).hasSize(1);
+        assertThat(parked()).isEmpty();
+        assertThat(catchThrowableOfType(Failure.class, () -> client.await(step)).type())
+                .isEqualTo("WrongType");
+    }
+
+    @Test
+    void aCallThroughAnotherOfItsPromisesFollowsTheParkedStepEvenAfterAMove() {
+        Deferred<Till> other = client.newPromise();
+        Promise<Long> step = till.addAfter(promiseOf("one"), other.promise());
+        world.run(Duration.ofSeconds(1));
+        other.resolver().resolve(till);
+        world.run(Duration.ofSeconds(1));
+        assertThat(client.await(till.addLater(promiseOf(2)))).isEqualTo(2);
+
+        Promise<Long> through = other.promise().as(Till.class).addLater(promiseOf(3));
+        Promise<Long> later = client.await(other.promise()).addLater(promiseOf(4));
+        decideAll(Decide.Action.RETRY);
+        for (int kernel : List.of(1, 0)) {
+            client.await(client.frontDesk().move(Move.to("till", kernel, Move.Authority.FORCED)));
+            world.run(Duration.ofSeconds(5));
+        }
+        assertThat(List.of(step, through, later)).noneMatch(Promise::isSettled);
+
+        decideAll(Decide.Action.FAIL);
+        assertThat(step.failure().orElseThrow().type()).isEqualTo("FailedByOperator");
+        assertThat(client.await(through)).isEqualTo(5);
+        assertThat(client.await(later)).isEqualTo(9);
+    }
+
+    @Test
+    @ExpectedToFail("a vat cannot tell which later calls must follow the one that came through the promise")
+    void anotherCallerDoesNotWaitForACallThatFollowsTheParkedStep() {
+        Till same = world.client("east").lookup("till", Till.class);
+        Deferred<Till> other = client.newPromise();
+        var _ = till.addAfter(promiseOf("one"), other.promise());
+        var _ = other.promise().as(Till.class).addLater(promiseOf(3));
+        world.run(Duration.ofSeconds(1));
+        other.resolver().resolve(till);
+        world.run(Duration.ofSeconds(1));
+
+        Promise<Long> unrelated = same.addLater(Promise.of(4L));
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(unrelated.isSettled()).isTrue();
     }
 
     @Test
