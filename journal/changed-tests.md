@@ -456,6 +456,7 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | There and in `FullHeapTest`, a hoarding turn ends at its allowance, and not at half of the heap. `HeapBlameTest` makes its garbage while reading a saved value. | Only such a read may still pass the allowance. |
 | The class-path cases of `VersionsTest` and `SleepingObjectsTest` became `AdoptedObjectsTest`. Two objects that used to run are parked. | Their values would be guesses. |
 | The saved folders are opened with no class path, and adopted. Tests on real nodes deploy their vats. | That is what users must do. |
+| `GatewayMemoryIT`'s vat makes the same result from a plain map. `hog turns` accepts `TurnAborted` for its oversized turn. | Both met a deployed turn's limit of memory. |
 ## Changes that came with closing kernels
 
 | Test | Change | Verdict |

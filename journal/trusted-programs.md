@@ -45,6 +45,9 @@ And adopted vats still asked the directory as nobody's, so `--reach` did not lim
 The benchmarks now deploy their own jar, without `--trusted`. Four vats had to leave the classes that drive them, and callers lost their static table of Zipf's law. They draw from the same
 law by rejection-inversion, and a test compares all 1,000 ranks with it.
 
+One workload met a deployed turn's limit of memory. `hog turns` sent three values of 16 MiB in a turn, and a send copies its value twice. That cannot fit in the 64 MiB that a heap of 512 MiB allows,
+even from one array, which was tried. Each hog now sends the same three in three turns, so its figures cannot be compared with earlier ones. Its turn with four may end with `TurnAborted`.
+
 These are µs of processor time for a call, over all nodes, at 0e0f2f48 and at its parent. They ran alternately with seeds 1 to 3, on four cores of a busy machine.
 
 | Command | Class path | Deployed |

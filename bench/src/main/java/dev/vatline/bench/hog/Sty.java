@@ -73,12 +73,14 @@ final class Sty {
         return client.await(promise, Results.PATIENCE);
     }
 
-    void expectFailure(String type, Runnable work) {
+    void expectFailure(List<String> types, Runnable work) {
         try {
             work.run();
-            figures.check(false, "a call that should have failed with " + type + " succeeded");
+            figures.check(false, "a call that should have failed with one of " + types + " succeeded");
         } catch (Failure failure) {
-            figures.check(failure.type().contains(type), "expected " + type + ", found " + failure);
+            figures.check(
+                    types.stream().anyMatch(failure.type()::contains),
+                    "expected one of " + types + ", found " + failure);
         }
     }
 

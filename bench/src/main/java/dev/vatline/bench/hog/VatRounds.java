@@ -26,8 +26,11 @@ final class VatRounds {
 
     Runnable turns() {
         List<Hog> hogs = sty.hogs(4 * sty.kernels, number -> number % sty.kernels);
-        sty.expectFailure("TooLarge", () -> sty.await(hogs.getFirst().flood(sty.sink, 1, 4, sty.largestBytes)));
-        return floods(hogs, 1, 3, sty.largestBytes);
+        // Four pass both what a turn may send and what it may allocate.
+        sty.expectFailure(
+                List.of("TooLarge", "TurnAborted"),
+                () -> sty.await(hogs.getFirst().flood(sty.sink, 1, 4, sty.largestBytes)));
+        return floods(hogs, 3, 1, sty.largestBytes);
     }
 
     Runnable compute() {
@@ -86,7 +89,8 @@ final class VatRounds {
     Runnable poison(int arrayLength) {
         List<Hog> hogs = sty.hogs(sty.kernels, number -> number);
         return () -> {
-            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(arrayLength)));
+            sty.expectFailure(
+                    List.of("TurnAborted"), () -> sty.await(hogs.getLast().gorge(arrayLength)));
             sty.figures.checkEqual(1, sty.await(hogs.getLast().compute(1, 1)), "turns after it");
         };
     }

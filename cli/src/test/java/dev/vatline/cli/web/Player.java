@@ -116,7 +116,8 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
 
     @Override
     public Promise<List<Map<String, Integer>>> lines(int count) {
-        return Promise.of(Collections.nCopies(count, Map.of("n", 1)));
+        // Reading an unmodifiable map makes more garbage than a turn may, at this count.
+        return Promise.of(Collections.nCopies(count, new HashMap<>(Map.of("n", 1))));
     }
 
     @Override
