@@ -13,7 +13,9 @@ The window had then grown by a factor of eight or more.
 
 **Left.** One doubling is meant to overshoot. In 2 of seeds 1 to 80 that one exceeds the test's first bound of 1,500, with 1,788 and 1,982, since the test counts a frame at both ends until it is acknowledged. None exceeds the second.
 
-`SurgeTest` exceeds its bound of 1,500 on the slowed vat's queue in 4 of seeds 1 to 24, by up to 372, for another reason: the first sampled credit that says "behind" can take 300 ms, and the window is wide until then. That is the price of sampling.
+`SurgeTest` exceeds its bound of 1,500 on the slowed vat's queue in 4 of seeds 1 to 24, by up to 372, for another reason: the first sampled credit that says "behind" can take 300 ms, and the window is wide until then. That was taken for the price of sampling.
+It was the price of *random* sampling, whose gaps have no bound. A later change of timing tipped the test's own seed, and the worst of 24 reached 2,511. Samples now fall at multiples of the golden ratio
+in a link's sequence numbers, which leaves gaps of at most three lengths. One of seeds 1 to 40 then exceeds the bound, with 1,519. The test keeps its bounds, and runs eight seeds where it ran one.
 
 **Test.** `WindowTest.whileCreditsComeEachDoublingWaitsForOne`. `SurgeFailoverTest` is unchanged.
 

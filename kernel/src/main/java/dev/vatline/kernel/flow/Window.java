@@ -2,7 +2,6 @@ package dev.vatline.kernel.flow;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.SplittableRandom;
 
 /**
  * How much one connection may have undelivered: the same for a vat and for a client. Past it the source goes at the
@@ -69,6 +68,9 @@ public final class Window {
     /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
     private static final int HALVINGS = 12;
 
+    /** Its fractional part, in 64 bits. */
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
     private long narrowUntilMillis;
     private long narrowBytes;
 
@@ -80,10 +82,13 @@ public final class Window {
         return Math.max(1, softBytes / SAMPLES_IN_SOFT_LIMIT);
     }
 
-    /** What so many bytes are charged. Less than a sample is charged a whole one, or nothing, by a chance that is fair. */
-    public static long sample(long bytes, long softBytes, long seed) {
+    /**
+     * What so many bytes are charged. Less than a sample is charged a whole one, or nothing, in fair proportion. Multiples of the
+     * golden ratio spread the samples evenly over a sequence. Random ones would leave long gaps, in which no credit can slow a surge.
+     */
+    public static long sample(long bytes, long softBytes, long sequence) {
         long quantum = sampleBytes(softBytes);
-        return bytes < quantum && new SplittableRandom(seed).nextLong(quantum) >= bytes ? 0 : Math.max(bytes, quantum);
+        return Math.unsignedMultiplyHigh(sequence * GOLDEN_RATIO, quantum) >= bytes ? 0 : Math.max(bytes, quantum);
     }
 
     /** Whether one queue is so long, in a kernel with so much in all such queues, that those who fill it should wait. */

@@ -20,7 +20,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
-import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -137,7 +136,7 @@ public final class Connections {
         if (roomBytes(actor.vat(), connection, kernel) < 0) {
             actor.debt().add(connection, kernel, bytes, store.timeMillis());
         }
-        long sampledBytes = Window.sample(bytes, caps.softBytes(), Position.of(kernel, links.sent(kernel)));
+        long sampledBytes = Window.sample(bytes, caps.softBytes(), links.sent(kernel) + 1);
         Charge charge = new Charge(store.kernel(), actor.vat(), connection, sampledBytes);
         if (sampledBytes > 0) {
             connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += sampledBytes;

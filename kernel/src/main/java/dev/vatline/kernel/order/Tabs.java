@@ -53,7 +53,7 @@ final class Tabs {
     void add(long tab, long ticket, long answerBytes) {
         Charge row = tab == Names.NONE || answerBytes < Limits.SHARED_BYTES ? null : tabs.peek(tab, 0);
         if (row != null) {
-            owe(row, Window.sample(answerBytes, caps.softBytes(), ticket));
+            owe(row, Window.sample(answerBytes, caps.softBytes(), Names.serial(ticket)));
         }
     }
 

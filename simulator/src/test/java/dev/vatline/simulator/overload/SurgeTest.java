@@ -7,9 +7,14 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.overload.Flooder.Flood;
 import java.time.Duration;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A client offers four times what a sink can take. The excess must wait in the client, and the sink must never run dry. */
+@ParameterizedClass
+@MethodSource("seeds")
 class SurgeTest {
     /** A kernel with this much heap caches 8,192 rows of each table. */
     private static final Caps CAPS = Caps.DEFAULT.forHeap(8_192 * 14_000 + (32 << 20), 1);
@@ -19,15 +24,25 @@ class SurgeTest {
     private static final int CALLS_PER_MILLI = 20;
     private static final int VOLLEY_CALLS = 4;
 
-    private final Waterworks works = new Waterworks(
-            World.plan()
-                    .regions("east")
-                    .nodesPerRegion(2)
-                    .replicas(1)
-                    .turnTimes(delivery -> delivery.vatName().equals("vat 0") ? TURN : Duration.ZERO),
-            CAPS);
-    private final Sink sink = works.sinkOn(1);
+    private final Waterworks works;
+    private final Sink sink;
     private final long[] mostHeld = new long[2];
+
+    SurgeTest(long seed) {
+        works = new Waterworks(
+                World.plan()
+                        .seed(seed)
+                        .regions("east")
+                        .nodesPerRegion(2)
+                        .replicas(1)
+                        .turnTimes(delivery -> delivery.vatName().equals("vat 0") ? TURN : Duration.ZERO),
+                CAPS);
+        sink = works.sinkOn(1);
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
+    }
 
     @Test
     void aClientsExcessStaysInTheClient() {
