@@ -92,6 +92,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Holders' rights](holders-rights.md) | Why a holder's rights only widen, and outlive its tokens |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |
+| [A smaller runtime](smaller-runtime.md) | Giving a host's messages straight to its parts, and which similar checks must both stay |
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |

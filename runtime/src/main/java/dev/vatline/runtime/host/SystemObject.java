@@ -13,8 +13,8 @@ import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.FrontDesk;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The program of every kernel's system vat. It has the tables, and each of its methods is in the part that does that job. */
 public final class SystemObject extends Durable<HostSteps> implements TurnRunner.InParts {
@@ -53,10 +53,15 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         if (group != FrontDesk.class && hosts.grant() != null) {
             throw new Refusals.NotAllowed("only the cluster's own hosts may call this method");
         }
-        return parts(hosts).filter(group::isInstance).findFirst().orElseThrow();
+        for (Object part : parts(hosts)) {
+            if (group.isInstance(part)) {
+                return part;
+            }
+        }
+        throw new AssertionError(group);
     }
 
-    private Stream<Object> parts(Hosts hosts) {
+    private List<Object> parts(Hosts hosts) {
         ProgramCache cache = hosts.programs().cache();
         var audit = new HostAuditLog(auditLog);
         var references = new ShownReferences(shown, hosts);
@@ -68,7 +73,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var adopting = new Adopting(adopters, builder, hosts);
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
         var registry = new Registry(programs, schemas, histories, inheritedDoubts, jars, cache, past, hosts);
-        return Stream.of(
+        return List.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,
                 builder,
