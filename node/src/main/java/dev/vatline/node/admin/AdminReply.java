@@ -8,6 +8,7 @@ import dev.vatline.kernel.examine.Page;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.peer.Records;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -66,15 +67,7 @@ public sealed interface AdminReply {
     record Examined(Page page) implements AdminReply {}
 
     /** The next rows of a kernel's copy, or none at its end. */
-    record Part(List<Row> rows) implements AdminReply {
-        public Encoder write(Encoder out) {
-            return out.list(rows, (row, to) -> to.bytes(row.key()).bytes(row.value()));
-        }
-
-        public static Part read(Decoder in) {
-            return new Part(in.list(from -> new Row(from.bytes(), from.bytes())));
-        }
-    }
+    record Part(List<Row> rows) implements AdminReply {}
 
     /** What a kernel's next rows say of its objects. Parts are numbered from one, and the last has no rows. */
     record Scanned(long number, int rows, List<GraphFact> facts) implements AdminReply {}
@@ -128,59 +121,10 @@ public sealed interface AdminReply {
     record RoundTrip(long micros) implements AdminReply {}
 
     default byte[] encode() {
-        Encoder out = new Encoder();
-        switch (this) {
-            case Spans spans -> Records.write(spans, out.tag(64));
-            case RoundTrip(long micros) -> out.tag(65).number(micros);
-            case Logs logs -> Records.write(logs, out.tag(96));
-            case Scanned part -> Records.write(part, out.tag(107));
-            case Entries entries -> Records.write(entries, out.tag(104));
-            case Done _ -> out.tag(0);
-            case Part part -> part.write(out.tag(48));
-            case Chartered(Charter charter) -> out.tag(49).bytes(charter.encode());
-            case Refused(String reason) -> out.tag(1).text(reason);
-            case Unavailable(String reason) -> out.tag(2).text(reason);
-            case Reports reports -> {
-                reports.map.write(out.tag(3));
-                reports.keepers.write(out);
-                out.choice(reports.placement);
-                out.list(reports.nodes, NodeReport::write).number(reports.clusterVersion);
-            }
-            case Report(NodeReport report) -> report.write(out.tag(4));
-            case Decided(int count) -> out.tag(5).number(count);
-            case Tokens(List<Token> tokens) -> out.tag(6).list(tokens, Token::write);
-            case Examined examined -> Records.write(examined, out.tag(32));
-        }
-        return out.finish();
+        return Records.write(AdminReply.class, this, new Encoder()).finish();
     }
 
     static AdminReply decode(byte[] bytes) {
-        return Decoder.whole(bytes, in -> {
-            int tag = in.tag();
-            return switch (tag) {
-                case 0 -> new Done();
-                case 1 -> new Refused(in.text());
-                case 2 -> new Unavailable(in.text());
-                case 3 ->
-                    new Reports(
-                            ClusterMap.read(in),
-                            Seat.read(in),
-                            in.choice(Placement.values()),
-                            in.list(NodeReport::read),
-                            in.count());
-                case 4 -> new Report(NodeReport.read(in));
-                case 5 -> new Decided(in.count());
-                case 6 -> new Tokens(in.list(Token::read));
-                case 32 -> Records.read(Examined.class, in);
-                case 48 -> Part.read(in);
-                case 49 -> new Chartered(Charter.decode(in.bytes()));
-                case 64 -> Records.read(Spans.class, in);
-                case 65 -> new RoundTrip(in.number());
-                case 96 -> Records.read(Logs.class, in);
-                case 107 -> Records.read(Scanned.class, in);
-                case 104 -> Records.read(Entries.class, in);
-                default -> throw Decoder.unknown("reply to an operator", tag);
-            };
-        });
+        return Decoder.whole(bytes, in -> Records.read(AdminReply.class, in));
     }
 }

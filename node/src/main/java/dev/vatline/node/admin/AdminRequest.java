@@ -2,11 +2,11 @@ package dev.vatline.node.admin;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.peer.Records;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
@@ -138,86 +138,10 @@ public sealed interface AdminRequest {
     record Echo() implements AdminRequest {}
 
     default byte[] encode() {
-        Encoder out = new Encoder();
-        switch (this) {
-            case Status _ -> out.tag(0);
-            case Signed(String who, Change change) -> out.tag(104).text(who).bytes(change.encode());
-            case Scan scan -> Records.write(scan, out.tag(107));
-            case Collect collect -> Records.write(collect, out.tag(108));
-            case KeepEntry keep -> Records.write(keep, out.tag(105));
-            case ReadEntries read -> Records.write(read, out.tag(106));
-            case Decide decide -> Records.write(decide, out.tag(2));
-            case OverrideGate(int group, List<Integer> present) ->
-                out.tag(4).number(group).list(present, (node, to) -> to.number(node));
-            case Amend(Amendment amendment) -> amendment.write(out.tag(5));
-            case Propose(long version, Amendment amendment) ->
-                amendment.write(out.tag(16).number(version));
-            case Found _ -> out.tag(20);
-            case PermitFounding _ -> out.tag(21);
-            case ListTraces _ -> out.tag(64);
-            case ReadTrace read -> Records.write(read, out.tag(65));
-            case OutlineTraces outline -> Records.write(outline, out.tag(69));
-            case Sample _ -> out.tag(66);
-            case Sound sound -> Records.write(sound, out.tag(67));
-            case Echo _ -> out.tag(68);
-            case ReadLogs read -> Records.write(read, out.tag(96));
-            case ListTokens _ -> out.tag(6);
-            case Copy copy -> Records.write(copy, out.tag(48));
-            case ReadCharter _ -> out.tag(49);
-            case Examine examine -> Records.write(examine, out.tag(32));
-            case Break order -> Records.write(order, out.tag(33));
-            case MakeRepairs order -> Records.write(order, out.tag(40));
-        }
-        return out.finish();
+        return Records.write(AdminRequest.class, this, new Encoder()).finish();
     }
 
     static AdminRequest decode(byte[] bytes) {
-        return decode(bytes, true);
-    }
-
-    private static Change decodeChange(byte[] bytes) {
-        if (decode(bytes, false) instanceof Change change) {
-            return change;
-        }
-        throw new MalformedException("a signed request is not a change");
-    }
-
-    private static AdminRequest decode(byte[] bytes, boolean mayBeSigned) {
-        return Decoder.whole(bytes, in -> {
-            int tag = in.tag();
-            return switch (tag) {
-                case 0 -> new Status();
-                case 2 -> Records.read(Decide.class, in);
-                case 4 -> new OverrideGate(in.count(), in.list(Decoder::count));
-                case 5 -> new Amend(Amendment.read(in));
-                case 6 -> new ListTokens();
-                case 16 -> new Propose(in.number(), Amendment.read(in));
-                case 20 -> new Found();
-                case 21 -> new PermitFounding();
-                case 48 -> Records.read(Copy.class, in);
-                case 49 -> new ReadCharter();
-                case 32 -> Records.read(Examine.class, in);
-                case 33 -> Records.read(Break.class, in);
-                case 40 -> Records.read(MakeRepairs.class, in);
-                case 64 -> new ListTraces();
-                case 65 -> Records.read(ReadTrace.class, in);
-                case 69 -> Records.read(OutlineTraces.class, in);
-                case 66 -> new Sample();
-                case 67 -> Records.read(Sound.class, in);
-                case 68 -> new Echo();
-                case 96 -> Records.read(ReadLogs.class, in);
-                case 104 -> {
-                    if (!mayBeSigned) {
-                        throw new MalformedException("a request is signed twice");
-                    }
-                    yield new Signed(in.text(), decodeChange(in.bytes()));
-                }
-                case 107 -> Records.read(Scan.class, in);
-                case 108 -> Records.read(Collect.class, in);
-                case 105 -> Records.read(KeepEntry.class, in);
-                case 106 -> Records.read(ReadEntries.class, in);
-                default -> throw Decoder.unknown("operator's request", tag);
-            };
-        });
+        return Decoder.whole(bytes, in -> Records.read(AdminRequest.class, in));
     }
 }

@@ -1,7 +1,5 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Vitals;
@@ -50,38 +48,5 @@ public record NodeReport(
                 vitals.plus(other.vitals),
                 clock.plus(other.clock),
                 activity.plus(other.activity));
-    }
-
-    void write(Encoder out) {
-        out.number(node)
-                .number(mapVersion)
-                .flag(hasPast)
-                .number(clients)
-                .number(connections)
-                .number(packetsSent);
-        out.list(replicas, ReplicaReport::write).list(backlogs, (backlog, to) -> {
-            to.text(backlog.source()).number(backlog.kernel() + 1L).number(backlog.undeliveredBytes());
-            to.flag(backlog.isPaced()).flag(backlog.isCut());
-        });
-        out.list(stalledLinks, Records::write);
-        Records.write(vitals, out);
-        Records.write(clock, out);
-        Records.write(activity, out);
-    }
-
-    static NodeReport read(Decoder in) {
-        return new NodeReport(
-                in.count(),
-                in.number(),
-                in.flag(),
-                in.count(),
-                in.count(),
-                in.number(),
-                in.list(ReplicaReport::read),
-                in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())),
-                in.list(from -> Records.read(StalledLink.class, from)),
-                Records.read(Vitals.class, in),
-                Records.read(ClockReport.class, in),
-                Records.read(Activity.class, in));
     }
 }

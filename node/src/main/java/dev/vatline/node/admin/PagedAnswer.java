@@ -1,11 +1,13 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Ranking;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.peer.Records;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +67,7 @@ public final class PagedAnswer {
         if (isRanking) {
             facts = new ArrayList<>(Ranking.best(facts, query));
         } else {
-            sizeBytes += Records.sizeBytes(page);
+            sizeBytes += Records.write(Page.class, page, new Encoder()).size();
         }
         boolean isFull = !isRanking && (facts.size() >= query.limit() || sizeBytes >= MOST_BYTES);
         if (page.rest().isEmpty()

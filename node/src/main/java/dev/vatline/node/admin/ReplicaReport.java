@@ -1,10 +1,7 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -56,34 +53,5 @@ public record ReplicaReport(
 
     public String roleName() {
         return role.name().toLowerCase(Locale.ROOT);
-    }
-
-    void write(Encoder out) {
-        out.number(group)
-                .text(role.name())
-                .flag(isServing)
-                .flag(knowsLeader)
-                .number(term)
-                .text(problem);
-        out.list(awaited, (node, to) -> to.number(node)).list(lagging, (node, to) -> to.number(node));
-        out.number(commitIndex).number(logBytes).number(commits).number(syncs);
-        out.optional(census, Records::write);
-    }
-
-    static ReplicaReport read(Decoder in) {
-        return new ReplicaReport(
-                in.count(),
-                ClusterMap.constant(Role.class, in),
-                in.flag(),
-                in.flag(),
-                in.count(),
-                in.text(),
-                in.list(Decoder::count),
-                in.list(Decoder::count),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.optional(from -> Records.read(Census.class, from)));
     }
 }

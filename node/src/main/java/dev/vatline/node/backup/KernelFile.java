@@ -47,7 +47,9 @@ public record KernelFile(long bytes, long rows, String digest) {
 
         /** Returns how many bytes that took. */
         int add(AdminReply.Part part) {
-            byte[] body = part.write(new Encoder()).finish();
+            byte[] body = new Encoder()
+                    .list(part.rows(), (row, to) -> to.bytes(row.key()).bytes(row.value()))
+                    .finish();
             ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
             frame.putInt(body.length).putInt(checksum(body)).put(body).flip();
             digest.update(body);
@@ -85,7 +87,8 @@ public record KernelFile(long bytes, long rows, String digest) {
                             path + " is damaged: the part at byte " + offset + " has the wrong checksum");
                 }
                 found.update(body);
-                Decoder.whole(body, AdminReply.Part::read).rows().forEach(action);
+                Decoder.whole(body, part -> part.list(row -> new Row(row.bytes(), row.bytes())))
+                        .forEach(action);
                 offset += HEADER_BYTES + length;
                 bytesRead.accept(HEADER_BYTES + (long) length);
             }

@@ -1,7 +1,5 @@
 package dev.vatline.node.load;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import java.util.List;
 
 /**
@@ -18,15 +16,7 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
     private static final int MOST_LOOPS = 1 << 10;
 
     /** The median of the last few periods, and half of their range, in microseconds a second. */
-    public record Figure(int median, int doubt) {
-        private void write(Encoder out) {
-            out.number(median).number(doubt);
-        }
-
-        private static Figure read(Decoder in) {
-            return new Figure(in.count(), in.count());
-        }
-    }
+    public record Figure(int median, int doubt) {}
 
     /**
      * One kernel's time on its leader's loop.
@@ -36,24 +26,9 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
      */
     public record Work(int kernel, Figure whole, Figure inVats, int stepsPerSecond, boolean isSteady) {}
 
-    public void write(Encoder out) {
-        out.number(loops - 1L);
-        List.of(speed, best, worst).forEach(each -> each.write(out));
-        out.list(kernels, (work, to) -> {
-            to.number(work.kernel);
-            work.whole.write(to);
-            work.inVats.write(to);
-            to.number(work.stepsPerSecond).flag(work.isSteady);
-        });
-    }
-
-    public static LoadReport read(Decoder in) {
-        return new LoadReport(
-                in.below(MOST_LOOPS) + 1,
-                Speed.read(in),
-                Speed.read(in),
-                Speed.read(in),
-                in.list(from ->
-                        new Work(from.count(), Figure.read(from), Figure.read(from), from.count(), from.flag())));
+    public LoadReport {
+        if (loops < 1 || loops > MOST_LOOPS) {
+            throw new IllegalArgumentException("a node cannot have " + loops + " loops");
+        }
     }
 }

@@ -1,7 +1,5 @@
 package dev.vatline.node.load;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import java.util.List;
 
 /** Tells a kernel's leader how much of its work to give to which kernels. It picks the vats itself. */
@@ -15,17 +13,4 @@ public record ShedOrder(int kernel, List<Portion> portions, String reason) {
      * @param most that it can take in one vat, and still be well below where the giver was
      */
     public record Portion(int to, int wanted, int most) {}
-
-    public void write(Encoder out) {
-        out.number(kernel)
-                .list(
-                        portions,
-                        (each, to) -> to.number(each.to).number(each.wanted).number(each.most));
-        out.text(reason);
-    }
-
-    public static ShedOrder read(Decoder in) {
-        return new ShedOrder(
-                in.count(), in.list(from -> new Portion(from.count(), from.count(), from.count())), in.text());
-    }
 }

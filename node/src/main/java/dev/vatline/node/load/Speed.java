@@ -1,8 +1,5 @@
 package dev.vatline.node.load;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
-
 /**
  * How fast a machine runs a node.
  *
@@ -12,6 +9,12 @@ import dev.vatline.base.Encoder;
 public record Speed(int stalledPercent, long computeNanos) {
     public static final Speed UNKNOWN = new Speed(0, 0);
 
+    public Speed {
+        if (stalledPercent >= 100) {
+            throw new IllegalArgumentException("a machine that is always stalled cannot say so");
+        }
+    }
+
     /** The better of each figure. */
     Speed best(Speed other) {
         return new Speed(Math.min(stalledPercent, other.stalledPercent), Math.min(computeNanos, other.computeNanos));
@@ -19,13 +22,5 @@ public record Speed(int stalledPercent, long computeNanos) {
 
     Speed worst(Speed other) {
         return new Speed(Math.max(stalledPercent, other.stalledPercent), Math.max(computeNanos, other.computeNanos));
-    }
-
-    void write(Encoder out) {
-        out.number(stalledPercent).number(computeNanos);
-    }
-
-    static Speed read(Decoder in) {
-        return new Speed(in.below(100), in.number());
     }
 }

@@ -97,18 +97,8 @@ public final class Copies {
         copiesThisSecond = now == second ? copiesThisSecond + 1 : 1;
         second = now;
         if (copiesThisSecond <= (isLossy() ? MAX_COPIES_PER_SECOND : SAMPLES_PER_SECOND)) {
-            LinkPacket copy = new LinkPacket(
-                    sent.group(),
-                    sent.from(),
-                    sent.term(),
-                    sent.serial(),
-                    true,
-                    sent.stamp(),
-                    sent.sentMillis(),
-                    sent.earlyBatch(),
-                    sent.causes(),
-                    sent.packet());
-            funnels.send(node, Lane.COPIES, copy, false);
+
+            funnels.send(node, Lane.COPIES, sent.withSerial(sent.serial(), true), false);
         }
     }
 

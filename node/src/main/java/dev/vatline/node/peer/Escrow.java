@@ -128,18 +128,7 @@ final class Escrow {
 
     /** A copy has no serial, or its lateness would be taken for a lost packet. */
     private Relayed relayed(Sent sent) {
-        LinkPacket link = sent.link;
-        LinkPacket copy = new LinkPacket(
-                link.group(),
-                link.from(),
-                link.term(),
-                0,
-                false,
-                link.stamp(),
-                link.sentMillis(),
-                link.earlyBatch(),
-                link.causes(),
-                link.packet());
+        LinkPacket copy = sent.link.withSerial(0, false);
         return new Relayed(self.id(), sent.node, false, Lane.LINKS, copy.encode());
     }
 

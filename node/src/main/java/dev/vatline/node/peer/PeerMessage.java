@@ -107,6 +107,11 @@ public sealed interface PeerMessage {
             this(group, from, term, serial, isCopy, stamp, 0, FINAL, NO_CAUSES, packet);
         }
 
+        LinkPacket withSerial(long other, boolean isSecondCopy) {
+            return new LinkPacket(
+                    group, from, term, other, isSecondCopy, stamp, sentMillis, earlyBatch, causes, packet);
+        }
+
         private static LinkPacket read(Decoder in) {
             int group = in.count();
             int from = in.count();
@@ -271,8 +276,7 @@ public sealed interface PeerMessage {
                         .number(diversion.sender)
                         .number(diversion.meant)
                         .bytes(diversion.message);
-            case Here(long charterVersion, boolean isSaved) ->
-                out.tag(3).number(charterVersion).flag(isSaved);
+            case ForNode message -> Records.write(ForNode.class, message, out.tag(3));
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
@@ -313,8 +317,6 @@ public sealed interface PeerMessage {
                                 packets,
                                 (packet, to) ->
                                         to.number(packet.from).number(packet.to).bytes(packet.message));
-            case Accusation(Culprit culprit) -> culprit.write(out.tag(58));
-            case Dismissal(long accusation) -> out.tag(57).number(accusation);
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
@@ -323,31 +325,6 @@ public sealed interface PeerMessage {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
-            case CheckIn it -> {
-                it.load.write(out.tag(7)
-                        .list(it.led, Progress::write)
-                        .bytes(it.begun)
-                        .bytes(it.filled)
-                        .flag(it.needsProof));
-                out.number(it.supportedVersion);
-            }
-            case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
-            case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
-            case Settled(Seat seat, long charterVersion) -> {
-                seat.write(out.tag(10));
-                out.number(charterVersion);
-            }
-            case Shed(ShedOrder order) -> order.write(out.tag(50));
-            case Moved(ListedMove move) -> move.write(out.tag(51));
-            case Counted it -> {
-                out.tag(13).number(it.charterVersion).number(it.term).flag(it.isProven);
-                out.flag(it.hasAllKeepers).bytes(it.begun).list(it.held, Progress::write);
-            }
-            case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
-            case TellTime time ->
-                out.tag(41).number(time.askedMillis).number(time.wallMillis).number(time.agreedMillis);
-            case Ask(long id, byte[] request) -> out.tag(11).number(id).bytes(request);
-            case Answer(long id, byte[] reply) -> out.tag(12).number(id).bytes(reply);
         }
         return out.finish();
     }
@@ -387,7 +364,7 @@ public sealed interface PeerMessage {
             case 2 -> new Ping();
             case 30 -> new Echo(in.flag());
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
-            case 3 -> new Here(in.number(), in.flag());
+            case 3 -> Records.read(ForNode.class, in);
             case Tags.LINK_PACKET -> LinkPacket.read(in);
             case Tags.NOTICE ->
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
@@ -405,25 +382,10 @@ public sealed interface PeerMessage {
                 new Entrusted(
                         in.count(),
                         in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
-            case 58 -> new Accusation(Culprit.read(in));
-            case 57 -> new Dismissal(in.number());
             case 6 -> new Lossy();
-            case 7 ->
-                new CheckIn(
-                        in.list(Progress::read), in.bytes(), in.bytes(), in.flag(), LoadReport.read(in), in.count());
-            case 8 -> new Fetch(in.number());
-            case 9 -> new CharterCopy(in.bytes());
-            case 10 -> new Settled(Seat.read(in), in.number());
-            case 11 -> new Ask(in.number(), in.bytes());
-            case 12 -> new Answer(in.number(), in.bytes());
-            case 13 -> new Counted(in.number(), in.number(), in.flag(), in.flag(), in.bytes(), in.list(Progress::read));
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());
-            case 50 -> new Shed(ShedOrder.read(in));
-            case 51 -> new Moved(ListedMove.read(in));
-            case 40 -> new AskTime(in.number());
-            case 41 -> new TellTime(in.number(), in.number(), in.number());
             case Tags.RELAYED ->
                 new Relayed(in.count(), in.count(), in.flag(), in.flag() ? Lane.COPIES : Lane.LINKS, in.bytes());
             default -> throw Decoder.unknown("message between nodes", tag);

@@ -1,0 +1,155 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.fatal.Culprit;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Encodes the messages that no call waits for, going by their types. A record is its components in order, and one of a sealed
+ * interface's records comes after its name. None may contain its own type, no {@code int} may be negative, and only a
+ * {@link Census} may be null.
+ *
+ * <p>So renaming such a record, or changing its components, changes the protocol. Nothing that is stored uses this.
+ */
+public final class Records {
+    private record Form(BiConsumer<Object, Encoder> writer, Function<Decoder, ?> reader) {}
+
+    /** The plain types, and the records whose components break those rules or need checking together. */
+    private static final Map<Class<?>, Form> GIVEN = Map.ofEntries(
+            given(Long.class, (number, out) -> out.number(number), Decoder::number),
+            given(Integer.class, (number, out) -> out.number(number), Decoder::count),
+            given(Boolean.class, (flag, out) -> out.flag(flag), Decoder::flag),
+            given(String.class, (text, out) -> out.text(text), Decoder::text),
+            given(byte[].class, (bytes, out) -> out.bytes(bytes), Decoder::bytes),
+            given(long[].class, (names, out) -> out.names(names), Decoder::names),
+            given(Address.class, (address, out) -> out.text(address.toString()), in -> Address.parse(in.text())),
+            given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
+            given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
+            given(Progress.class, Progress::write, Progress::read),
+            given(Culprit.class, Culprit::write, Culprit::read),
+            given(Backlog.class, Backlog::write, Backlog::read));
+
+    private static final ClassValue<Form> FORMS = new ClassValue<>() {
+        @Override
+        protected Form computeValue(Class<?> type) {
+            Form given = GIVEN.get(MethodType.methodType(type).wrap().returnType());
+            if (given != null) {
+                return given;
+            }
+            if (type == Census.class) {
+                return orNull(ofRecord(type));
+            }
+            return type.isRecord() ? ofRecord(type) : type.isEnum() ? ofEnum(type) : ofSealed(type);
+        }
+    };
+
+    private Records() {}
+
+    public static <T> Encoder write(Class<T> type, T message, Encoder out) {
+        FORMS.get(type).writer.accept(message, out);
+        return out;
+    }
+
+    /** What a record's constructor refuses is malformed too. */
+    public static <T> T read(Class<T> type, Decoder in) {
+        try {
+            return type.cast(FORMS.get(type).reader.apply(in));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException(Labels.printable(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private static <T> Map.Entry<Class<?>, Form> given(
+            Class<T> type, BiConsumer<T, Encoder> writer, Function<Decoder, T> reader) {
+        return Map.entry(type, new Form((value, out) -> writer.accept(type.cast(value), out), reader));
+    }
+
+    private static Form of(Type type) {
+        if (type instanceof ParameterizedType list) {
+            Form item = of(list.getActualTypeArguments()[0]);
+            return new Form((items, out) -> out.list((List<?>) items, item.writer::accept), in -> in.list(item.reader));
+        }
+        return FORMS.get((Class<?>) type);
+    }
+
+    private static Form orNull(Form form) {
+        return new Form((value, out) -> out.optional(value, form.writer), in -> in.optional(form.reader));
+    }
+
+    private static Form ofEnum(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        return new Form((constant, out) -> out.choice((Enum<?>) constant), in -> constants[in.below(constants.length)]);
+    }
+
+    private static Form ofSealed(Class<?> type) {
+        Map<String, Class<?>> kinds = kindsOf(type).collect(Collectors.toMap(Class::getSimpleName, kind -> kind));
+        return new Form(
+                (value, out) -> of(value.getClass())
+                        .writer
+                        .accept(value, out.text(value.getClass().getSimpleName())),
+                in -> {
+                    Class<?> kind = kinds.get(in.text());
+                    if (kind == null) {
+                        throw new MalformedException("unknown kind of " + type.getSimpleName());
+                    }
+                    return of(kind).reader.apply(in);
+                });
+    }
+
+    private static Stream<Class<?>> kindsOf(Class<?> type) {
+        return type.isRecord()
+                ? Stream.of(type)
+                : Stream.of(Objects.requireNonNull(type.getPermittedSubclasses(), type + " has no form"))
+                        .flatMap(Records::kindsOf);
+    }
+
+    private static Form ofRecord(Class<?> type) {
+        RecordComponent[] components = type.getRecordComponents();
+        List<Form> forms =
+                Stream.of(components).map(each -> of(each.getGenericType())).toList();
+        Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        Constructor<?> constructor = reflect(() -> type.getConstructor(types));
+        return new Form(
+                (value, out) -> {
+                    for (int i = 0; i < components.length; i++) {
+                        Method accessor = components[i].getAccessor();
+                        forms.get(i).writer.accept(reflect(() -> accessor.invoke(value)), out);
+                    }
+                },
+                in -> {
+                    Object[] parts = new Object[components.length];
+                    Arrays.setAll(parts, i -> forms.get(i).reader.apply(in));
+                    return reflect(() -> constructor.newInstance(parts));
+                });
+    }
+
+    private static <T> T reflect(Callable<T> call) {
+        try {
+            return call.call();
+        } catch (Exception e) {
+            throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+        }
+    }
+}
