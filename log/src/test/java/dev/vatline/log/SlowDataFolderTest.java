@@ -3,7 +3,7 @@ package dev.vatline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.store.Checkpoint;
-import dev.vatline.platform.inject.SlowDisk;
+import dev.vatline.platform.disk.RealDisk;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +17,7 @@ class SlowDataFolderTest {
         try (DataFolder folder = DataFolder.open(path, "cluster", "node");
                 Checkpoint checkpoint = folder.storage()
                         .checkpoints()
-                        .open(new SlowDisk(folder.storage().disk(), 1).folder("checkpoint"))) {
+                        .open(new RealDisk(((RealDisk) folder.storage().disk()).path(), 1).folder("checkpoint"))) {
             assertThat(checkpoint.get(new byte[] {1})).isNull();
             assertThat(path.resolve("checkpoint")).isNotEmptyDirectory();
         }

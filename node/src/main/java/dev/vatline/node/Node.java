@@ -98,11 +98,10 @@ public final class Node implements Acceptor {
         pasts = new KernelPasts(
                 firstLoop, machine.storage(), self.map().kernels().size());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
-        var options = new PeerRouter.Options(
-                tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());
+
         shards = new Shards(IntStream.range(0, machine.loops().size())
-                .mapToObj(number ->
-                        new NodeLoop(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))
+                .mapToObj(number -> new NodeLoop(
+                        number, self, machine, tuning.peers(), control, leaders, seeds.split(), new FromShards()))
                 .toList());
 
         load = new LoadMonitor(machine, shards, tuning.balances());

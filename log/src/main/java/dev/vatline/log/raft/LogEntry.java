@@ -8,31 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One entry of a log. Its payload leaves the heap some time after it has been written. */
 public final class LogEntry {
+    /** Stored by position. */
     public enum Kind {
         /** A piece of a batch that the next entry continues. */
-        PART(0),
+        PART,
         /** A whole batch, or its last piece. */
-        BATCH(1),
+        BATCH,
         /** A leader's first entry. It discards the pieces of a batch that an earlier leader left unfinished. */
-        TERM(2),
-        MEMBERS(3);
-
-        private final int tag;
-
-        Kind(int tag) {
-            this.tag = tag;
-        }
-
-        static Kind decode(Decoder in) {
-            int tag = in.tag();
-            return switch (tag) {
-                case 0 -> PART;
-                case 1 -> BATCH;
-                case 2 -> TERM;
-                case 3 -> MEMBERS;
-                default -> throw Decoder.unknown("entry", tag);
-            };
-        }
+        TERM,
+        MEMBERS
     }
 
     /** Where payloads are once they have left the heap. */
@@ -42,6 +26,8 @@ public final class LogEntry {
 
     /** What an entry takes in a file or a packet besides its payload, at most. */
     public static final int OVERHEAD_BYTES = 24;
+
+    private static final Kind[] KINDS = Kind.values();
 
     private final long index;
     private final int term;
@@ -61,7 +47,7 @@ public final class LogEntry {
     }
 
     public static LogEntry decode(long index, Decoder in) {
-        LogEntry entry = new LogEntry(index, in.count(), Kind.decode(in), in.bytes());
+        LogEntry entry = new LogEntry(index, in.count(), in.choice(KINDS), in.bytes());
         if (entry.kind == Kind.MEMBERS && entry.members().index() != index) {
             throw new MalformedException("the members in entry " + index + " name another entry");
         }
@@ -75,7 +61,7 @@ public final class LogEntry {
 
     /** Writes what comes before the payload and its length. */
     public Encoder encodeHead(Encoder out) {
-        return out.number(term).tag(kind.tag);
+        return out.number(term).choice(kind);
     }
 
     public long index() {

@@ -41,7 +41,7 @@ public final class Packets {
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case Canvass(int term, Round round, LogPosition last) ->
-                last.encode(start(3).number(term).tag(tag(round)));
+                last.encode(start(3).number(term).choice(round));
             case Ballot(int term, boolean isPoll, boolean isGranted) ->
                 start(4).number(term).flag(isPoll).flag(isGranted);
             case TakeOver(int term, LogPosition last) -> last.encode(start(5).number(term));
@@ -87,7 +87,7 @@ public final class Packets {
                         index(in),
                         new Readiness(in.flag(), in.number(), in.number(), in.amount()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
-            case 3 -> new Canvass(in.count(), round(in.below(3)), LogPosition.decode(in));
+            case 3 -> new Canvass(in.count(), in.choice(Round.values()), LogPosition.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());
             case 5 -> new TakeOver(in.count(), LogPosition.decode(in));
             case 6 -> new Ask(in.number());
@@ -170,17 +170,5 @@ public final class Packets {
 
     private static long index(Decoder in) {
         return LogPosition.decodeIndex(in);
-    }
-
-    private static int tag(Round round) {
-        return switch (round) {
-            case POLL -> 0;
-            case VOTE -> 1;
-            case HANDOVER -> 2;
-        };
-    }
-
-    private static Round round(int tag) {
-        return tag == 0 ? Round.POLL : tag == 1 ? Round.VOTE : Round.HANDOVER;
     }
 }

@@ -53,11 +53,6 @@ final class Layer {
         return arena.heapBytes() + tableBytes;
     }
 
-    /** What its small rows take. */
-    long packedBytes() {
-        return arena.packedBytes();
-    }
-
     Stream<byte[]> slabs() {
         return arena.slabs();
     }

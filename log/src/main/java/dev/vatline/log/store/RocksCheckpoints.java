@@ -3,7 +3,6 @@ package dev.vatline.log.store;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
-import dev.vatline.platform.inject.SlowDisk;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -33,7 +32,7 @@ public final class RocksCheckpoints implements Checkpoints {
 
     @Override
     public Contents inspect(Disk folder) {
-        return RocksCheckpoint.inspect(real(folder), options());
+        return RocksCheckpoint.inspect((RealDisk) folder, options());
     }
 
     @Override
@@ -49,22 +48,17 @@ public final class RocksCheckpoints implements Checkpoints {
 
     @Override
     public void takeBackTo(Disk folder, LogPosition inspected) {
-        RocksCheckpoint.takeBackTo(real(folder), options(), inspected);
+        RocksCheckpoint.takeBackTo((RealDisk) folder, options(), inspected);
     }
 
     @Override
     public Checkpoint open(Disk folder) {
-        return RocksCheckpoint.open(real(folder), options());
+        return RocksCheckpoint.open((RealDisk) folder, options());
     }
 
     /** Changes nothing. Returns null for an empty checkpoint. */
     public static @Nullable Checkpoint openToRead(Disk folder) {
-        return RocksCheckpoint.openToRead(real(folder), options());
-    }
-
-    /** RocksDB opens its own files, so it needs the real folder beneath an injected one. */
-    private static RealDisk real(Disk folder) {
-        return (RealDisk) (folder instanceof SlowDisk slow ? slow.disk() : folder);
+        return RocksCheckpoint.openToRead((RealDisk) folder, options());
     }
 
     private static synchronized Options options() {

@@ -60,10 +60,6 @@ final class RowArena {
         return packedBytes + largeBytes;
     }
 
-    long packedBytes() {
-        return packedBytes;
-    }
-
     /** Copies a cell in, and returns its address. */
     int add(Cell cell, boolean isFresh) {
         int sizeBytes = PackedRow.sizeOf(cell);

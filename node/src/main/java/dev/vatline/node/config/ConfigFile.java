@@ -306,10 +306,10 @@ public final class ConfigFile {
                                 kernel.chunkBytes()),
                         section.millis("check_in", usual.checkInMillis(), 100),
                         section.millis("dead_after", usual.deadAfterMillis(), 1000),
-                        section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),
-                        section.flag("second_copies", usual.secondCopies()),
+                        section.number("warm_nodes", usual.peers().warmNodes(), 0, Integer.MAX_VALUE),
+                        section.flag("second_copies", usual.peers().secondCopies()),
                         section.number("max_clients", usual.maxClients(), 1, Integer.MAX_VALUE))
                 .withBalancing(section.flag("balance", usual.balances()))
-                .withRunningAhead(section.flag("run_ahead", usual.runsAhead()));
+                .withRunningAhead(section.flag("run_ahead", usual.peers().runsAhead()));
     }
 }

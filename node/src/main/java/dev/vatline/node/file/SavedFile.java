@@ -2,6 +2,9 @@ package dev.vatline.node.file;
 
 import dev.vatline.log.Storage;
 import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,7 @@ public final class SavedFile {
     private final Storage storage;
     private final String name;
     private byte @Nullable [] unsaved;
+    private List<Consumer<Boolean>> waiting = new ArrayList<>();
     private boolean isSaving;
 
     public SavedFile(Loop loop, Storage storage, String name) {
@@ -30,10 +34,14 @@ public final class SavedFile {
 
     /** Any thread may call this. */
     public void save(byte[] contents) {
-        loop.execute(() -> {
-            unsaved = contents;
-            write();
-        });
+        loop.execute(() -> save(contents, _ -> {}));
+    }
+
+    /** On the loop. Tells {@code then} whether the next attempt saved these contents, or later ones. */
+    public void save(byte[] contents, Consumer<Boolean> then) {
+        unsaved = contents;
+        waiting.add(then);
+        write();
     }
 
     private void write() {
@@ -43,6 +51,8 @@ public final class SavedFile {
         }
         isSaving = true;
         unsaved = null;
+        List<Consumer<Boolean>> covered = waiting;
+        waiting = new ArrayList<>();
         loop.offload(() -> storage.save(name, contents), failure -> {
             isSaving = false;
             if (failure == null) {
@@ -50,8 +60,9 @@ public final class SavedFile {
             } else {
                 LOG.warn("Cannot save the file {}: {}", name, failure.getMessage());
                 unsaved = unsaved == null ? contents : unsaved;
-                loop.schedule(RETRY_NANOS, this::write);
+                loop.schedule(waiting.isEmpty() ? RETRY_NANOS : 0, this::write);
             }
+            covered.forEach(then -> then.accept(failure == null));
         });
     }
 }

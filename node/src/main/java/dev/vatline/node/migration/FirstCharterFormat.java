@@ -3,16 +3,21 @@ package dev.vatline.node.migration;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.platform.wire.ClusterMap;
 
 /** The charter as the first three releases wrote it. */
 final class FirstCharterFormat {
+    static final int TAG = 1;
+
     private FirstCharterFormat() {}
 
-    /** It left out an empty list of changes. */
-    static byte[] migrate(byte[] body) {
-        Decoder in = new Decoder(body);
+    /** It had no cluster version and no past rights, and left out an empty list of changes. */
+    static byte[] migrate(byte[] stored) {
+        Decoder in = new Decoder(stored);
+        in.tag();
         in.number();
         Layout.read(in);
         ClusterMap.read(in);
@@ -20,7 +25,11 @@ final class FirstCharterFormat {
         in.list(members -> members.list(Decoder::count));
         in.list(Token::read);
         in.count();
-        Encoder out = new Encoder().raw(body, 0, body.length);
-        return (in.remaining() > 0 ? out : out.number(0)).finish();
+        Encoder out = new Encoder().tag(Charter.FORMAT).number(ClusterVersion.UNRECORDED);
+        out.raw(stored, 1, stored.length - 1);
+        if (in.remaining() == 0) {
+            out.number(0);
+        }
+        return out.number(0).finish();
     }
 }

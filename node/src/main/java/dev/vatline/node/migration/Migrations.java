@@ -1,12 +1,9 @@
 package dev.vatline.node.migration;
 
 import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import dev.vatline.node.charter.Charter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Every migration, in order. Its number is its place in its list, so once a release has it, only add after it. */
@@ -37,15 +34,6 @@ public final class Migrations {
         return List.of();
     }
 
-    /** The first takes a charter from format 1 to 2, and the last to {@link Charter#FORMAT}. None sees the format's own byte. */
-    static List<UnaryOperator<byte[]>> ofCharters() {
-        List<UnaryOperator<byte[]>> all = new ArrayList<>();
-        all.add(FirstCharterFormat::migrate);
-        all.add(PastRights::migrate);
-        all.add(FirstClusterVersion::migrate);
-        return all;
-    }
-
     static List<Obstacle> obstacles() {
         List<Obstacle> all = new ArrayList<>();
         all.add(new KernelMerges());
@@ -67,15 +55,7 @@ public final class Migrations {
 
     /** Reads a charter that this or any earlier release stored. */
     public static Charter readCharter(byte[] stored) {
-        int format = new Decoder(stored).tag();
-        if (format < 1 || format >= Charter.FORMAT) {
-            return Charter.decode(stored);
-        }
-        byte[] body = Arrays.copyOfRange(stored, 1, stored.length);
-        for (UnaryOperator<byte[]> migration : ofCharters().subList(format - 1, Charter.FORMAT - 1)) {
-            body = migration.apply(body);
-        }
-        return Charter.decode(
-                new Encoder().tag(Charter.FORMAT).raw(body, 0, body.length).finish());
+        boolean isOld = new Decoder(stored).tag() == FirstCharterFormat.TAG;
+        return Charter.decode(isOld ? FirstCharterFormat.migrate(stored) : stored);
     }
 }

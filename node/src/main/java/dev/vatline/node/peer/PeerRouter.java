@@ -15,9 +15,32 @@ public final class PeerRouter implements Channels.Events {
      * How packets travel.
      *
      * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
+     * @param secondCopies whether packets between regions may go twice, to hide a lost one
+     * @param crowd when a node has its neighbours gather its packets. Only tests change it.
+     * @param diverts whether it goes round a cut through a third region. Only tests change it.
+     * @param runsAhead whether spread kernels send to their neighbours before a commit that crosses regions. That saves a round
+     *     trip between regions on each hop within one. It is off because a kernel whose leader fails together with the map must
+     *     then wait for the map, and because it slows hops between regions. Turn it on if most hops stay within a region. See
+     *     journal/running-ahead-and-the-map.md.
      */
     public record Options(
-            int warmNodes, boolean secondCopies, Crowding.Threshold crowd, boolean diverts, boolean runsAhead) {}
+            int warmNodes, boolean secondCopies, Crowding.Threshold crowd, boolean diverts, boolean runsAhead) {
+        public Options(int warmNodes, boolean secondCopies) {
+            this(warmNodes, secondCopies, Crowding.Threshold.DEFAULT, true, false);
+        }
+
+        public Options with(Crowding.Threshold threshold) {
+            return new Options(warmNodes, secondCopies, threshold, diverts, runsAhead);
+        }
+
+        public Options withoutDiversions() {
+            return new Options(warmNodes, secondCopies, crowd, false, runsAhead);
+        }
+
+        public Options withRunningAhead(boolean isOn) {
+            return new Options(warmNodes, secondCopies, crowd, diverts, isOn);
+        }
+    }
 
     /** Is called on the router's loop. */
     public interface Listener extends Channels.Events {

@@ -11,10 +11,15 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
-/** A folder of the file system. */
-public record RealDisk(Path path) implements Disk {
+/**
+ * A folder of the file system.
+ *
+ * @param leastSyncNanos every sync of a file or a folder within it is made to take this long, to stand in for a slower disk
+ */
+public record RealDisk(Path path, long leastSyncNanos) implements Disk {
     /** The JDK copies each transfer into a native buffer of its size, and the thread keeps that buffer. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
@@ -24,6 +29,10 @@ public record RealDisk(Path path) implements Disk {
 
     private interface Action {
         void run() throws IOException;
+    }
+
+    public RealDisk(Path path) {
+        this(path, 0);
     }
 
     /** Opens a folder, and makes it durably if it is absent. */
@@ -40,7 +49,7 @@ public record RealDisk(Path path) implements Disk {
 
     @Override
     public RealDisk folder(String name) {
-        return at(path.resolve(name));
+        return new RealDisk(at(path.resolve(name)).path, leastSyncNanos);
     }
 
     @Override
@@ -48,7 +57,7 @@ public record RealDisk(Path path) implements Disk {
         Path file = path.resolve(name);
         Set<StandardOpenOption> options =
                 Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        return new RealFile(file, call(file, "open", () -> FileChannel.open(file, options)));
+        return new RealFile(file, call(file, "open", () -> FileChannel.open(file, options)), leastSyncNanos);
     }
 
     @Override
@@ -82,7 +91,7 @@ public record RealDisk(Path path) implements Disk {
     public void sync() {
         run(path, "sync", () -> {
             try (FileChannel folder = FileChannel.open(path)) {
-                folder.force(true);
+                force(folder, true, leastSyncNanos);
             }
         });
     }
@@ -106,6 +115,14 @@ public record RealDisk(Path path) implements Disk {
         return path.toString();
     }
 
+    private static void force(FileChannel channel, boolean withMetadata, long leastNanos) throws IOException {
+        long endNanos = System.nanoTime() + leastNanos;
+        channel.force(withMetadata);
+        while (endNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(endNanos - System.nanoTime());
+        }
+    }
+
     private static <T> T call(Path path, String verb, Call<T> call) {
         try {
             return call.call();
@@ -126,7 +143,7 @@ public record RealDisk(Path path) implements Disk {
         return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
     }
 
-    private record RealFile(Path path, FileChannel channel) implements File {
+    private record RealFile(Path path, FileChannel channel, long leastSyncNanos) implements File {
         @Override
         public long size() {
             return call(path, "measure", channel::size);
@@ -165,7 +182,7 @@ public record RealDisk(Path path) implements Disk {
 
         @Override
         public void sync() {
-            run(path, "sync", () -> channel.force(false));
+            run(path, "sync", () -> force(channel, false, leastSyncNanos));
         }
 
         @Override

@@ -9,14 +9,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -36,7 +34,6 @@ public final class Tls {
     static final String NAME_PREFIX = "CN=";
     private static final long HANDSHAKE_MILLIS = 10_000;
 
-    private final String clusterId;
     private final SslContext dialling;
     private final @Nullable SslContext accepting;
     private final @Nullable String nodeName;
@@ -46,7 +43,7 @@ public final class Tls {
             SslContextBuilder dialling,
             @Nullable SslContextBuilder accepting,
             @Nullable String nodeName) {
-        this.clusterId = fingerprint(authority);
+
         this.dialling = build(dialling.endpointIdentificationAlgorithm(null), authority);
         this.accepting = accepting == null ? null : build(accepting.clientAuth(ClientAuth.OPTIONAL), authority);
         this.nodeName = nodeName;
@@ -93,11 +90,6 @@ public final class Tls {
 
     public static Tls forClient(Path authorityFile) {
         return new Tls(Pem.certificate(authorityFile), SslContextBuilder.forClient(), null, null);
-    }
-
-    /** Sixteen hexadecimal digits that are the same for every node and client of one cluster. */
-    public String clusterId() {
-        return clusterId;
     }
 
     /** The name in this node's certificate. */
@@ -182,16 +174,6 @@ public final class Tls {
                     .build();
         } catch (SSLException failure) {
             throw new IllegalArgumentException("cannot set up TLS: " + failure.getMessage(), failure);
-        }
-    }
-
-    private static String fingerprint(X509Certificate authority) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256")
-                    .digest(authority.getPublicKey().getEncoded());
-            return HexFormat.of().formatHex(digest, 0, 8);
-        } catch (GeneralSecurityException impossible) {
-            throw new AssertionError(impossible);
         }
     }
 }

@@ -17,7 +17,7 @@ class SlowDiskTest {
     /** A lower bound holds however busy the machine is. */
     @Test
     void aFileAndItsFolderEachWaitAndStillReachTheDisk() {
-        Disk inner = new SlowDisk(RealDisk.at(folder), SYNC_NANOS).folder("inner");
+        Disk inner = new RealDisk(folder, SYNC_NANOS).folder("inner");
 
         long startNanos = System.nanoTime();
         inner.replace("file", new byte[] {1, 2, 3});
