@@ -13,6 +13,7 @@ import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Timing;
+import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.rejoin.LoneVoterCheck;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.VoteFloor;
@@ -20,8 +21,6 @@ import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,33 +127,8 @@ final class OpenReplica implements Replica {
     }
 
     @Override
-    public void setMembers(List<Integer> members) {
-        context.wishes().setMembers(members);
-    }
-
-    @Override
-    public void setMapVersion(long version) {
-        context.wishes().setMapVersion(version);
-    }
-
-    @Override
-    public void setRegions(List<String> regions) {
-        context.wishes().setRegions(regions);
-    }
-
-    @Override
-    public void setMayCommitInOneRegion(boolean may) {
-        context.wishes().setMayCommitInOneRegion(may);
-    }
-
-    @Override
-    public void setLeaving(List<Integer> members) {
-        context.wishes().setLeaving(members);
-    }
-
-    @Override
-    public void setRemoved(Set<Integer> members) {
-        context.wishes().setRemoved(members);
+    public DesiredMembers wishes() {
+        return context.wishes();
     }
 
     @Override
@@ -165,16 +139,6 @@ final class OpenReplica implements Replica {
             scope.run(this::tick);
         }
         returnToGateIfChallenged();
-    }
-
-    @Override
-    public void setMajorityMayFound(boolean may) {
-        context.wishes().setMajorityMayFound(may);
-    }
-
-    @Override
-    public void setPreferredLeader(int member) {
-        context.wishes().setPreferredLeader(member);
     }
 
     @Override
@@ -196,11 +160,6 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> member.skipTerms(after));
         }
-    }
-
-    @Override
-    public void setPresent(Set<Integer> members) {
-        context.wishes().setPresent(members);
     }
 
     @Override

@@ -9,7 +9,6 @@ import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -113,47 +112,14 @@ public interface Replica {
 
     ReplicaStatus status();
 
-    /**
-     * States which members should vote. Whenever this replica leads it works toward that, one safe step at a time: it
-     * adds a learner, lets it catch up, promotes it and removes the others. A replica at the gate also asks these.
-     */
-    void setMembers(List<Integer> members);
-
-    /** States which version of the cluster's map the members come from. A leader that is behind changes no member. */
-    void setMapVersion(long version);
-
-    /** States each member's region, by its number. Where the voters span regions, so does every commit. */
-    void setRegions(List<String> regions);
-
-    /**
-     * States whether a region that is meant to have most of the members may commit alone, once no follower elsewhere has kept
-     * up for a second. The leader must then ask {@link Leadership#hasCopyElsewhere} before it calls anything safe.
-     */
-    void setMayCommitInOneRegion(boolean may);
-
-    /** Names the members that the group is moving away from. They may still have its only history. */
-    void setLeaving(List<Integer> members);
-
-    /**
-     * States which members have left every group by a change that has committed. The gate then does not wait for them as
-     * former voters. This must not be newer than what {@link #setMembers} was given.
-     */
-    void setRemoved(Set<Integer> members);
+    /** What its node asks of it. It acts on a change at its next tick. */
+    DesiredMembers wishes();
 
     /**
      * States whether the members that this replica was given are recent enough to include any that have history. Until they
      * are, a replica that finds none stays at the gate. They are, unless this says otherwise. It comes after the others.
      */
     void setMayFound(boolean mayFound);
-
-    /**
-     * States whether most of the founders may hold the first election without the rest. Only a witness outside the group can
-     * allow that, by knowing that it has never confirmed anything.
-     */
-    void setMajorityMayFound(boolean may);
-
-    /** Whenever this replica leads, it hands over to this member once that has kept up for a while. */
-    void setPreferredLeader(int member);
 
     /**
      * Prepares to stop: hands leadership to the follower that is furthest ahead, and seeks it no more. Runs {@code
@@ -174,9 +140,6 @@ public interface Replica {
     static boolean isOverrideBetween(int earlier, int later) {
         return Pledge.isOverrideBetween(earlier, later);
     }
-
-    /** Names the members that an operator has just reached. An override lapses if one of them votes and does not answer. */
-    void setPresent(Set<Integer> members);
 
     /**
      * Stops waiting at the gate, and goes on with what the members that answer still have. <b>Commits are lost</b> if

@@ -74,7 +74,8 @@ final class RealDiskTest {
         running.remove(2).close();
         damage(folder.resolve("2/replica-0"), kind);
         start(2);
-        running.values().forEach(each -> each.loop.execute(() -> each.replica.setPreferredLeader(2)));
+        running.values()
+                .forEach(each -> each.loop.execute(() -> each.replica.wishes().setPreferredLeader(2)));
         check(running.get(2));
     }
 

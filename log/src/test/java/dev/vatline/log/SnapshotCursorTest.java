@@ -43,7 +43,7 @@ final class SnapshotCursorTest {
         leader.await(status -> status.checkpointIndex() > 1 && status.logBytes() < 60_000);
         Replica.Transport toLeader = (_, packet) -> leader.loop.execute(() -> leader.replica.receive(1, packet));
         newcomer.set(new RealReplica(path.resolve("newcomer"), 1, List.of(0), toLeader, LogTuning.TINY));
-        leader.loop.execute(() -> leader.replica.setMembers(List.of(0, 1)));
+        leader.loop.execute(() -> leader.replica.wishes().setMembers(List.of(0, 1)));
         assertThat(partsSent.await(2, TimeUnit.MINUTES)).isTrue();
         newcomer.getAndSet(null).close();
         // A write that is under way holds back the closing thread, so a loop that closed the cursor would be the first.

@@ -120,7 +120,7 @@ final class NodeLoop implements PeerRouter.Listener {
                         Replica replica =
                                 Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning());
                         // Replacing a dead keeper takes a commit of the map.
-                        replica.setMayCommitInOneRegion(group == Charter.KEEPERS);
+                        replica.wishes().setMayCommitInOneRegion(group == Charter.KEEPERS);
                         return replica;
                     },
                     transport,

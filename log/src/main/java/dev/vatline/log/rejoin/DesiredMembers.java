@@ -24,6 +24,10 @@ public final class DesiredMembers {
         return members;
     }
 
+    /**
+     * States which members should vote. Whenever the replica leads it works toward that, one safe step at a time: it
+     * adds a learner, lets it catch up, promotes it and removes the others. A replica at the gate also asks these.
+     */
     public void setMembers(List<Integer> members) {
         this.members = List.copyOf(members);
     }
@@ -33,6 +37,7 @@ public final class DesiredMembers {
         return mapVersion;
     }
 
+    /** States which version of the cluster's map the members come from. A leader that is behind changes no member. */
     public void setMapVersion(long version) {
         mapVersion = version;
     }
@@ -41,6 +46,7 @@ public final class DesiredMembers {
         return leaving;
     }
 
+    /** Names the members that the group is moving away from. They may still have its only history. */
     public void setLeaving(List<Integer> members) {
         leaving = List.copyOf(members);
     }
@@ -49,6 +55,10 @@ public final class DesiredMembers {
         return removed;
     }
 
+    /**
+     * States which members have left every group by a change that has committed. The gate then does not wait for them as
+     * former voters. This must not be newer than what {@link #setMembers} was given.
+     */
     public void setRemoved(Set<Integer> members) {
         removed = Set.copyOf(members);
     }
@@ -57,10 +67,12 @@ public final class DesiredMembers {
         return present;
     }
 
+    /** Names the members that an operator has just reached. An override lapses if one of them votes and does not answer. */
     public void setPresent(Set<Integer> members) {
         present = Set.copyOf(members);
     }
 
+    /** States each member's region, by its number. Where the voters span regions, so does every commit. */
     public void setRegions(List<String> regions) {
         this.regions = regions;
     }
@@ -85,6 +97,10 @@ public final class DesiredMembers {
         return mayCommitInOneRegion && members.stream().anyMatch(member -> 2 * membersBeside(member) > members.size());
     }
 
+    /**
+     * States whether a region that is meant to have most of the members may commit alone, once no follower elsewhere has kept
+     * up for a second. The leader must then ask {@link Leadership#hasCopyElsewhere} before it calls anything safe.
+     */
     public void setMayCommitInOneRegion(boolean may) {
         mayCommitInOneRegion = may;
     }
@@ -103,6 +119,7 @@ public final class DesiredMembers {
         hasBegun = true;
     }
 
+    /** Only for {@link Replica#setMayFound}, which also acts on it. */
     public void setMayFound(boolean mayFound) {
         this.mayFound = mayFound;
     }
@@ -116,6 +133,10 @@ public final class DesiredMembers {
         return majorityMayFound;
     }
 
+    /**
+     * States whether most of the founders may hold the first election without the rest. Only a witness outside the group can
+     * allow that, by knowing that it has never confirmed anything.
+     */
     public void setMajorityMayFound(boolean may) {
         majorityMayFound = may;
     }
@@ -124,6 +145,7 @@ public final class DesiredMembers {
         return preferredLeader;
     }
 
+    /** Whenever the replica leads, it hands over to this member once that has kept up for a while. */
     public void setPreferredLeader(int member) {
         preferredLeader = member;
     }

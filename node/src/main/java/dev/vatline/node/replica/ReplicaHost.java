@@ -152,12 +152,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     void follow(long mapVersion, Seat seat, List<String> regions, Set<Integer> removed, boolean mayFound) {
-        replica.setMapVersion(mapVersion);
-        replica.setMembers(seat.replicas());
-        replica.setRegions(regions);
-        replica.setLeaving(seat.leaving());
-        replica.setRemoved(removed);
-        replica.setPreferredLeader(seat.replicas().getFirst());
+        replica.wishes().setMapVersion(mapVersion);
+        replica.wishes().setMembers(seat.replicas());
+        replica.wishes().setRegions(regions);
+        replica.wishes().setLeaving(seat.leaving());
+        replica.wishes().setRemoved(removed);
+        replica.wishes().setPreferredLeader(seat.replicas().getFirst());
         isMapRecent = mayFound;
         forbidSecondFounding();
         tellOfGone();
@@ -254,7 +254,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     /** Goes on without the members that do not answer, unless they are {@code present}. Returns whether it was waiting. */
     public boolean overrideGate(List<Integer> present) {
-        replica.setPresent(Set.copyOf(present));
+        replica.wishes().setPresent(Set.copyOf(present));
         int termBefore = replica.term();
         if (history.mayBeOverridden() || HistoryCheck.isWait(problem)) {
             history.override(termBefore);
@@ -294,7 +294,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         ahead.tick();
         reportFilled();
         forbidSecondFounding();
-        replica.setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
+        replica.wishes().setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
         history.tick();
         checkHistory();
         Charter charter = node.charter();

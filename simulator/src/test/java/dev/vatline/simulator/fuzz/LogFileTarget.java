@@ -116,6 +116,7 @@ final class LogFileTarget implements Target {
                         (_, _) -> {},
                         listener,
                         SMALL_SEGMENTS)
+                .wishes()
                 .setMembers(List.of(0));
         timeline.runUntil(Duration.ofSeconds(2).toNanos());
         return granted[0];

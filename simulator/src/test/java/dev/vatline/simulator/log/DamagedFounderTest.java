@@ -15,7 +15,7 @@ final class DamagedFounderTest {
     void theKeepersWordThatTheGroupIsNewOpensTheGate() {
         damageTheFirstToJoin(false);
         assertWaits();
-        group.machines.forEach(machine -> machine.replica.setMajorityMayFound(true));
+        group.machines.forEach(machine -> machine.replica.wishes().setMajorityMayFound(true));
 
         group.awaitHealth();
         group.checkEveryReplica();
@@ -48,7 +48,7 @@ final class DamagedFounderTest {
         Machine second = group.machine(1);
         group.isolate(2);
         group.machines.forEach(Machine::start);
-        group.machines.forEach(machine -> machine.replica.setMajorityMayFound(true));
+        group.machines.forEach(machine -> machine.replica.wishes().setMajorityMayFound(true));
         group.commit(1);
         group.run(5000);
         group.isolate(0);

@@ -105,7 +105,7 @@ final class FailoverTest {
         assertThat(group.leader().id).isZero();
         group.machine(0).kill();
         group.commit(5);
-        group.leader().replica.setPreferredLeader(0);
+        group.leader().replica.wishes().setPreferredLeader(0);
         group.machine(0).start();
         assertThat(group.await("its return", () -> group.leader() == group.machine(0)))
                 .isBetween(1500L, 4000L);

@@ -48,8 +48,8 @@ final class FormerHolderTest {
         group.founders.forEach(id -> group.machine(id).start());
         want(List.of(0, 1, 2), List.of(3));
         for (int id : List.of(0, 2)) {
-            group.machine(id).replica.setLeaving(List.of());
-            group.machine(id).replica.setMapVersion(oldVersion);
+            group.machine(id).replica.wishes().setLeaving(List.of());
+            group.machine(id).replica.wishes().setMapVersion(oldVersion);
         }
         group.run(200);
         want(List.of(0, 1, 2), List.of(3));
@@ -65,7 +65,9 @@ final class FormerHolderTest {
 
     private void want(List<Integer> members, List<Integer> leaving) {
         group.want(members);
-        group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.setLeaving(leaving));
+        group.machines.stream()
+                .filter(Machine::isUp)
+                .forEach(machine -> machine.replica.wishes().setLeaving(leaving));
     }
 
     /** As a node does when a move has ended. */

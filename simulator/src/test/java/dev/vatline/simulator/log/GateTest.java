@@ -133,17 +133,17 @@ final class GateTest {
     @Test
     void anOldDiskDoesNotTrustAMemberThatLeftAndIsReturningEmpty() {
         moveAwayFromSecondAndBack();
-        List.of(first, third).forEach(machine -> machine.replica.setLeaving(List.of(3)));
+        List.of(first, third).forEach(machine -> machine.replica.wishes().setLeaving(List.of(3)));
         awaitHeir(first);
     }
 
     @Test
     void norDoesItWhileItsMapIsTooOldToNameTheLeavingMember() {
         moveAwayFromSecondAndBack();
-        first.replica.setMapVersion(0);
+        first.replica.wishes().setMapVersion(0);
         group.run(10_000);
         assertThat(group.leader()).isNull();
-        first.replica.setLeaving(List.of(3));
+        first.replica.wishes().setLeaving(List.of(3));
         first.readMap();
         awaitHeir(first);
     }
@@ -172,7 +172,7 @@ final class GateTest {
         group.run(5000);
         assertThat(first.status().awaited()).containsExactly(second.id);
 
-        List.of(first, third, heir).forEach(machine -> machine.replica.setRemoved(Set.of(second.id)));
+        List.of(first, third, heir).forEach(machine -> machine.replica.wishes().setRemoved(Set.of(second.id)));
         group.commit(5);
         group.checkEveryReplica();
     }
@@ -327,7 +327,7 @@ final class GateTest {
         group.blocked.clear();
         group.want(group.founders);
         List.of(first, second).forEach(Machine::start);
-        second.replica.setLeaving(List.of(heir.id));
+        second.replica.wishes().setLeaving(List.of(heir.id));
     }
 
     private void awaitHeir(Machine waiter) {

@@ -180,7 +180,9 @@ final class Group {
     /** Makes each voter lead in turn, which checks all of its rows against the ledger. */
     void checkEveryReplica() {
         for (int id : wanted) {
-            machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.setPreferredLeader(id));
+            machines.stream()
+                    .filter(Machine::isUp)
+                    .forEach(machine -> machine.replica.wishes().setPreferredLeader(id));
             await("member " + id + " leading", () -> leader() == machine(id));
             commit(2);
         }

@@ -78,11 +78,11 @@ final class Machine implements Replica.Listener {
     }
 
     void readMap() {
-        replica.setMembers(seat == null ? group.wanted : seat.wanted());
-        replica.setRegions(group.regions);
-        replica.setMapVersion(seat == null ? group.mapVersion : seat.version());
+        replica.wishes().setMembers(seat == null ? group.wanted : seat.wanted());
+        replica.wishes().setRegions(group.regions);
+        replica.wishes().setMapVersion(seat == null ? group.mapVersion : seat.version());
         if (seat != null) {
-            replica.setLeaving(seat.leaving());
+            replica.wishes().setLeaving(seat.leaving());
         }
     }
 

@@ -261,11 +261,11 @@ final class MembersTest {
         group.machine(3).start();
         group.want(List.of(0, 1, 3));
         List.of(stale, group.machine(2)).forEach(machine -> {
-            machine.replica.setMembers(group.founders);
-            machine.replica.setMapVersion(0);
+            machine.replica.wishes().setMembers(group.founders);
+            machine.replica.wishes().setMapVersion(0);
         });
         group.awaitHealth();
-        group.machine(0).replica.setPreferredLeader(stale.id);
+        group.machine(0).replica.wishes().setPreferredLeader(stale.id);
         group.await("the handover", () -> group.leader() == stale);
         group.run(5000);
         assertThat(stale.status().voters()).containsExactly(0, 1, 3);

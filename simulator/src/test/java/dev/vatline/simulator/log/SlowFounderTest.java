@@ -18,14 +18,14 @@ final class SlowFounderTest {
         Group group = new Group(seed, 3, 3, LogTuning.TINY);
         List<Machine> founders = List.of(group.machine(0), group.machine(1));
         founders.forEach(Machine::start);
-        founders.forEach(machine -> machine.replica.setMajorityMayFound(true));
+        founders.forEach(machine -> machine.replica.wishes().setMajorityMayFound(true));
         group.stepUntil("an election", () -> founders.stream().anyMatch(SlowFounderTest::isElected));
         Machine follower = founders.get(isElected(founders.getFirst()) ? 1 : 0);
         follower.disk.setSyncNanos(STALL_NANOS, STALL_NANOS);
         group.run(2000);
         follower.disk.setSyncNanos(1_000_000, 1_000_000);
         group.commit(1);
-        founders.forEach(machine -> machine.replica.setMajorityMayFound(false));
+        founders.forEach(machine -> machine.replica.wishes().setMajorityMayFound(false));
 
         follower.destroy();
         follower.start();

@@ -148,7 +148,7 @@ final class Storm {
             case 11 -> images.put(machine.id, machine.disk.copy());
             case 12, 13 -> harm(machine);
             case 14 -> moveMember();
-            default -> machine.replica.setPreferredLeader(chosen.id);
+            default -> machine.replica.wishes().setPreferredLeader(chosen.id);
         }
     }
 

@@ -164,8 +164,8 @@ final class SurvivorsTest {
         source.kill();
         group.blocked.clear();
         List.of(source, destination).forEach(Machine::start);
-        source.replica.setLeaving(List.of(1));
-        destination.replica.setLeaving(List.of(1));
+        source.replica.wishes().setLeaving(List.of(1));
+        destination.replica.wishes().setLeaving(List.of(1));
         group.commit(1);
         assertThat(group.leader()).isSameAs(source);
     }
