@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +198,13 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
-        return read(() -> batch.store().scan(from, to, limit, descending, valueBytes));
+        requireLeading();
+        try {
+            return batch.store().scan(from, to, limit, descending, valueBytes);
+        } catch (DamageException | UncheckedIOException e) {
+            scope.fail(e);
+            throw e;
+        }
     }
 
     @Override
@@ -280,16 +285,6 @@ final class Leading implements Leadership, Rows {
     /** The index that the last part of the last batch has, or will have. */
     private long lastIndex() {
         return writer.log().lastIndex() + unproposed.size();
-    }
-
-    private List<Row> read(Supplier<List<Row>> scan) {
-        requireLeading();
-        try {
-            return scan.get();
-        } catch (DamageException | UncheckedIOException e) {
-            scope.fail(e);
-            throw e;
-        }
     }
 
     private void write(byte[] key, byte @Nullable [] value, boolean isInsert) {

@@ -86,11 +86,6 @@ public final class NodeProcess implements AutoCloseable {
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {
             port = network.listen(config.listen(), loops.getFirst(), node);
-        } catch (RuntimeException e) {
-            stopNode();
-            throw e;
-        }
-        try {
             web = config.web() == null
                     ? null
                     : new WebPort(

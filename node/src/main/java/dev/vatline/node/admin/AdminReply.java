@@ -42,8 +42,7 @@ public sealed interface AdminReply {
         /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
         public List<String> nodesBehind(long version) {
             Health health = new Health(this);
-            return map.nodes().stream()
-                    .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
+            return map.members().stream()
                     .filter(node -> {
                         NodeReport report = health.node(node.id());
                         return report == null || report.mapVersion() < version;
@@ -88,8 +87,8 @@ public sealed interface AdminReply {
                     .filter(memory -> memory.wholeSinceMicros < startMicros)
                     .map(Memory::node)
                     .collect(Collectors.toSet());
-            return map.nodes().stream()
-                    .filter(node -> node.standing() != ClusterMap.Standing.REMOVED && !whole.contains(node.id()))
+            return map.members().stream()
+                    .filter(node -> !whole.contains(node.id()))
                     .toList();
         }
 

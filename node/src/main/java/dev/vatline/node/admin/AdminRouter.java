@@ -13,7 +13,6 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -203,10 +202,7 @@ public final class AdminRouter {
     }
 
     private List<Integer> everyone() {
-        return self.map().nodes().stream()
-                .filter(node -> node.standing() != Standing.REMOVED)
-                .map(Member::id)
-                .toList();
+        return self.map().members().stream().map(Member::id).toList();
     }
 
     private void askNode(AdminRequest request, int node, Consumer<AdminReply> reply) {

@@ -64,6 +64,14 @@ public final class Health {
         return leads.get(group);
     }
 
+    /** The term of each kernel that has a leader. */
+    public Map<Integer, Integer> terms() {
+        Map<Integer, Integer> terms = new HashMap<>();
+        leads.forEach((group, lead) -> terms.put(group, lead.report.term()));
+        terms.remove(Charter.KEEPERS);
+        return terms;
+    }
+
     /**
      * The kernels that cannot go on without a region. The map alone does not say whether a replica that is on its way has
      * its vote yet, so a kernel with half of its holders there is lost if it has no leader.
@@ -98,10 +106,8 @@ public final class Health {
 
     /** Whether so few nodes answered that the others may be serving, out of the reach of the one that asked. */
     public boolean mayBeCutOff() {
-        long members = map.nodes().stream()
-                .filter(node -> node.standing() != Standing.REMOVED)
-                .count();
-        return !isServing() && 2L * byNode.size() <= members;
+
+        return !isServing() && 2L * byNode.size() <= map.members().size();
     }
 
     /** The tables of each kernel that is serving. */
@@ -294,8 +300,8 @@ public final class Health {
     }
 
     private void addSilentNodes(List<String> problems) {
-        Map<String, List<Member>> byRegion = map.nodes().stream()
-                .filter(node -> node.standing() != Standing.REMOVED && node(node.id()) == null)
+        Map<String, List<Member>> byRegion = map.members().stream()
+                .filter(node -> node(node.id()) == null)
                 .collect(Collectors.groupingBy(Member::region, LinkedHashMap::new, Collectors.toList()));
         byRegion.forEach((region, silent) -> {
             if (silent.size() > MOST_NAMED) {
@@ -407,8 +413,6 @@ public final class Health {
     }
 
     private String names(List<Integer> nodes) {
-        return nodes.stream()
-                .map(node -> node < map.nodes().size() ? map.node(node).name() : "node " + node)
-                .collect(Collectors.joining(", "));
+        return nodes.stream().map(map::nameOf).collect(Collectors.joining(", "));
     }
 }

@@ -119,11 +119,8 @@ final class Fates {
     }
 
     boolean isInThisRegion(ClusterMap map, int node) {
-        int here = self.id();
-        return here != ClusterMap.NOBODY
-                && node >= 0
-                && node < map.nodes().size()
-                && map.node(node).region().equals(map.node(here).region());
+        String own = map.regionOf(self.id());
+        return !own.isEmpty() && own.equals(map.regionOf(node));
     }
 
     /** Says what is known, and returns whether that decides the batch in question. */
@@ -152,7 +149,7 @@ final class Fates {
     }
 
     boolean isAbandoned(int other) {
-        return isGone(other) && self.map().isAbandoned(other);
+        return self.isAbandoned(other);
     }
 
     private Known of(int owner, long term) {

@@ -8,7 +8,6 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Testament;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +47,14 @@ final class Notary {
     }
 
     void take(int node, Testament testament) {
-        if (log != null && testament.kernel() < self.map().kernels().size() && !isAbandoned(testament.kernel())) {
+        if (log != null && testament.kernel() < self.map().kernels().size() && !self.isAbandoned(testament.kernel())) {
             save(log, testament);
             log.commit(() -> tell(node, new PeerMessage.Witnessed(testament.kernel(), testament.term())));
         }
     }
 
     void take(int node, PeerMessage.AskTestament question) {
-        if (log != null && isAbandoned(question.lost())) {
+        if (log != null && self.isAbandoned(question.lost())) {
             Testament testament = saved(log, question.lost());
             log.confirm(() -> tell(node, new PeerMessage.Testified(question.from(), testament)));
         }
@@ -67,11 +66,6 @@ final class Notary {
             testament.write(row);
             leadership.rows().put(rowOf(testament.kernel()), row.finish());
         }
-    }
-
-    private boolean isAbandoned(int kernel) {
-        ClusterMap map = self.map();
-        return kernel < map.kernels().size() && map.isAbandoned(kernel);
     }
 
     private void tell(int node, PeerMessage message) {

@@ -4,19 +4,15 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.Probe.Waiter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
-    /** Waits for a reply: by blocking, or by running a simulation. */
-    public interface Waiter {
-        AdminReply await(CompletableFuture<AdminReply> reply);
-    }
 
     /** Hears after each part. */
     public interface Progress {

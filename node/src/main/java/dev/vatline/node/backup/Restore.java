@@ -54,9 +54,7 @@ public record Restore(Path folder, Manifest manifest) {
     }
 
     public List<Integer> allKernels() {
-        return manifest.charter().map().liveKernels().stream()
-                .map(ClusterMap.Seat::kernel)
-                .toList();
+        return manifest.charter().map().liveKernelIds();
     }
 
     /** The kernels that a founder of the new cluster holds. Only their files are needed on its machine. */

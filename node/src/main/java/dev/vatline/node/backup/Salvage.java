@@ -6,6 +6,7 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,7 +38,7 @@ public final class Salvage {
             " by itself. It ends a key's lifetime after a `vatline abandon` that finds none, or with --forget-keys";
 
     /** What a salvage needs besides an operator's requests. */
-    public interface Tools extends Backup.Waiter {
+    public interface Tools extends Waiter {
         /** Calls {@code FrontDesk.relist}, and returns its result. */
         List<String> relist(List<Integer> heirs);
 

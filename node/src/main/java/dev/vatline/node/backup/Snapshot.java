@@ -6,6 +6,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,12 +34,12 @@ final class Snapshot {
     private record Transfer(Source source, CompletableFuture<AdminReply> part) {}
 
     private final AdminClient admin;
-    private final Backup.Waiter waiter;
+    private final Waiter waiter;
     private final long id;
     private final Step preparation;
     private final List<Source> sources = new ArrayList<>();
 
-    private Snapshot(AdminClient admin, Backup.Waiter waiter, long id, Step preparation) {
+    private Snapshot(AdminClient admin, Waiter waiter, long id, Step preparation) {
         this.admin = admin;
         this.waiter = waiter;
         this.id = id;
@@ -53,7 +54,7 @@ final class Snapshot {
      */
     static <T> T take(
             AdminClient admin,
-            Backup.Waiter waiter,
+            Waiter waiter,
             long random,
             Step preparation,
             BiFunction<Long, Charter, Reader<T>> readers,
@@ -68,29 +69,20 @@ final class Snapshot {
                 undo.run();
                 AdminReply.Reports earlier = reports;
                 reports = status(admin, waiter);
-                if (attempt == MOST_ATTEMPTS || terms(reports).equals(terms(earlier))) {
+                if (attempt == MOST_ATTEMPTS || new Health(reports).terms().equals(new Health(earlier).terms())) {
                     throw e;
                 }
             }
         }
     }
 
-    static Charter charter(AdminClient admin, Backup.Waiter waiter) {
+    static Charter charter(AdminClient admin, Waiter waiter) {
         return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
                 .charter();
     }
 
-    static AdminReply.Reports status(AdminClient admin, Backup.Waiter waiter) {
+    static AdminReply.Reports status(AdminClient admin, Waiter waiter) {
         return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
-    }
-
-    /** The term of each kernel's leader, or zero. */
-    private static List<Integer> terms(AdminReply.Reports reports) {
-        Health health = new Health(reports);
-        return reports.map().kernels().stream()
-                .map(seat -> health.lead(seat.kernel()))
-                .map(lead -> lead == null ? 0 : lead.report().term())
-                .toList();
     }
 
     private <T> T take(AdminReply.Reports reports, BiFunction<Long, Charter, Reader<T>> readers) {
@@ -112,8 +104,7 @@ final class Snapshot {
             replies.forEach(reply -> reply.source.expect(waiter.await(reply.part), AdminReply.Done.class));
         }
         Charter charter = charter(admin, waiter);
-        List<Integer> kernels =
-                charter.map().liveKernels().stream().map(Seat::kernel).toList();
+        List<Integer> kernels = charter.map().liveKernelIds();
         if (!kernels.equals(sources.stream().map(source -> source.kernel).toList())) {
             throw new BackupException("the cluster has just gained or abandoned kernels");
         }
@@ -154,7 +145,7 @@ final class Snapshot {
     }
 
     private static <T extends AdminReply> T askCluster(
-            AdminClient admin, Backup.Waiter waiter, AdminRequest request, Class<T> expected) {
+            AdminClient admin, Waiter waiter, AdminRequest request, Class<T> expected) {
         return Source.expect("the cluster", waiter.await(admin.ask(request)), expected);
     }
 }

@@ -3,13 +3,12 @@ package dev.vatline.node.backup;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
-import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.Probe.Waiter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -27,8 +26,7 @@ public final class StoppedCopy {
      * @param random a number that no backup has had
      * @throws BackupException and then nothing is left in the folder
      */
-    public static Manifest take(
-            AdminClient admin, Backup.Waiter waiter, int kernel, Path path, long random, Instant now) {
+    public static Manifest take(AdminClient admin, Waiter waiter, int kernel, Path path, long random, Instant now) {
         BackupFolder folder = BackupFolder.create(path);
         long id = new SplittableRandom(random).nextLong(Capture.NONE + 1, Long.MAX_VALUE);
         try {
@@ -49,21 +47,17 @@ public final class StoppedCopy {
     }
 
     private static int leaderOf(int kernel, AdminReply.Reports reports) {
-        return stoppedLeaderOf(kernel, reports.nodes())
-                .orElseThrow(() -> new BackupException(
-                        "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
-    }
-
-    private static Optional<Integer> stoppedLeaderOf(int kernel, List<NodeReport> nodes) {
-        return nodes.stream()
+        return reports.nodes().stream()
                 .flatMap(node -> node.replicas().stream()
                         .filter(replica -> replica.group() == kernel && replica.refusesForLostHistory())
                         .map(replica -> new Holder(node.node(), replica.term())))
                 .max(Comparator.comparingInt(Holder::term))
-                .map(Holder::node);
+                .map(Holder::node)
+                .orElseThrow(() -> new BackupException(
+                        "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
     }
 
-    private static KernelFile copy(Source source, Backup.Waiter waiter, BackupFolder folder) {
+    private static KernelFile copy(Source source, Waiter waiter, BackupFolder folder) {
         try {
             source.expect(waiter.await(source.ask(Step.OPEN_STOPPED)), AdminReply.Done.class);
             KernelFile.Writer writer = folder.write(source.kernel);

@@ -110,14 +110,12 @@ public final class Self implements Topology {
     }
 
     public boolean wasRemoved() {
-        return id() == ClusterMap.NOBODY
-                && map().nodes().stream().anyMatch(node -> node.name().equals(name));
+        return id() == ClusterMap.NOBODY && map().hasRemoved(name);
     }
 
     /** A node's name, also when its number is newer than this charter. */
     public String nameOf(int node) {
-        List<Member> nodes = map().nodes();
-        return node >= 0 && node < nodes.size() ? nodes.get(node).name() : "node " + node;
+        return map().nameOf(node);
     }
 
     @Override
@@ -137,8 +135,7 @@ public final class Self implements Topology {
 
     @Override
     public boolean isAbandoned(int kernel) {
-        ClusterMap map = map();
-        return kernel < map.kernels().size() && map.isAbandoned(kernel);
+        return map().isAbandoned(kernel);
     }
 
     @Override

@@ -24,9 +24,8 @@ final class ClockPeers {
         peers.removeIf(node -> node == self || members.get(node).standing() == Standing.REMOVED);
         if (peers.size() < least) {
             String region = members.get(self).region();
-            peers.addAll(members.stream()
-                    .filter(node ->
-                            node.id() != self && node.standing() != Standing.REMOVED && !peers.contains(node.id()))
+            peers.addAll(charter.map().members().stream()
+                    .filter(node -> node.id() != self && !peers.contains(node.id()))
                     .sorted(Comparator.comparing((Member node) -> !node.region().equals(region))
                             .thenComparingInt(node -> Math.floorMod(node.id() - self, members.size())))
                     .limit((long) least - peers.size())

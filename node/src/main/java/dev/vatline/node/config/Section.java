@@ -155,13 +155,12 @@ final class Section {
         throw mistake(key, "must be " + String.join(" or ", names));
     }
 
-    /** Relative to the folder of the file. */
-    Path path(String key) {
-        return resolve(key, text(key));
-    }
-
     Path readableFile(String key) {
-        return readable(key, path(key));
+        Path path = path(key);
+        if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+            throw mistake(key, "names " + Labels.printable(path.toString()) + ", which is not a readable file");
+        }
+        return path;
     }
 
     boolean hasItems(String key) {
@@ -174,7 +173,9 @@ final class Section {
                 "%s%s: %s %s".formatted(file, at == 0 ? "" : ":" + at, Labels.printable(prefix + key), what));
     }
 
-    private Path resolve(String key, String name) {
+    /** Relative to the folder of the file. */
+    Path path(String key) {
+        String name = text(key);
         if (name.isBlank()) {
             throw mistake(key, "must be a path, and is empty");
         }
@@ -183,13 +184,6 @@ final class Section {
         } catch (InvalidPathException e) {
             throw mistake(key, "must be a path: " + e.getReason());
         }
-    }
-
-    private Path readable(String key, Path path) {
-        if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
-            throw mistake(key, "names " + Labels.printable(path.toString()) + ", which is not a readable file");
-        }
-        return path;
     }
 
     private <T> T value(String key, Class<T> type, String expected) {

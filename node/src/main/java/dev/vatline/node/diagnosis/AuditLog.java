@@ -8,7 +8,8 @@ import dev.vatline.kernel.examine.Range;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.values.PlainValues;
+import dev.vatline.values.Shapes;
+import dev.vatline.values.ValueReader;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.wire.Value;
 import java.time.Instant;
@@ -75,14 +76,8 @@ public record AuditLog(List<Line> entries, List<String> silent) {
     }
 
     private static AuditEntry entry(Fact.Saved row) {
-        var fields = (Map<?, ?>) Objects.requireNonNull(
-                PlainValues.of(new Value(row.value().bytes(), row.value().references())));
-        return new AuditEntry(
-                ((Number) Objects.requireNonNull(fields.get("timeMillis"))).longValue(),
-                String.valueOf(fields.get("who")),
-                String.valueOf(fields.get("action")),
-                String.valueOf(fields.get("subject")),
-                String.valueOf(fields.get("detail")),
-                String.valueOf(fields.get("outcome")));
+        Value value = new Value(row.value().bytes(), row.value().references());
+        return (AuditEntry)
+                ValueReader.read(value, null, in -> Objects.requireNonNull(in.value(Shapes.of(AuditEntry.class))));
     }
 }

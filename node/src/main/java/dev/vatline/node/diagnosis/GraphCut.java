@@ -108,11 +108,7 @@ final class GraphCut {
             throw new IllegalStateException("the map has no leader");
         }
         ClusterMap map = charter.map();
-        if (!map.unrepaired().isEmpty()
-                || !map.liveKernels().stream()
-                        .map(ClusterMap.Seat::kernel)
-                        .toList()
-                        .equals(probe.kernels())) {
+        if (!map.unrepaired().isEmpty() || !map.liveKernelIds().equals(probe.kernels())) {
             throw new IllegalStateException("the cluster is gaining or abandoning kernels");
         }
     }

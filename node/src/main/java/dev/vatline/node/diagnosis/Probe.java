@@ -83,7 +83,7 @@ public final class Probe {
     }
 
     List<Integer> kernels() {
-        return reports.map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
+        return reports.map().liveKernelIds();
     }
 
     /** The kernels whose hosts are alive. A retired one's is in its heir. */
@@ -223,13 +223,8 @@ public final class Probe {
             while (asked.size() < AT_ONCE && !unasked.isEmpty()) {
                 Map.Entry<Integer, Query> next = unasked.remove();
                 int kernel = serving(next.getKey());
-                asked.add(new Asked(
-                        kernel,
-                        next.getValue(),
-                        route(kernel)
-                                .ask(
-                                        new AdminRequest.Examine(kernel, next.getValue()),
-                                        AdminClient.ELECTION_PATIENCE)));
+                Query query = next.getValue();
+                asked.add(new Asked(kernel, query, askLater(kernel, new AdminRequest.Examine(kernel, query))));
             }
             Asked oldest = asked.remove();
             Page page = page(oldest);
@@ -262,15 +257,7 @@ public final class Probe {
 
     /** Asks anew for the term of each kernel that has a leader. */
     Map<Integer, Integer> currentTerms() {
-        Health now = new Health(status());
-        Map<Integer, Integer> terms = new HashMap<>();
-        for (int kernel : kernels()) {
-            Health.Lead lead = now.lead(kernel);
-            if (lead != null) {
-                terms.put(kernel, lead.report().term());
-            }
-        }
-        return terms;
+        return new Health(status()).terms();
     }
 
     private AdminReply.Reports status() {

@@ -9,6 +9,7 @@ import dev.vatline.wire.Act;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Says who has a resolver, and what they are waiting for. */
 final class ResolverWaits {
@@ -97,30 +98,16 @@ final class ResolverWaits {
         boolean isStalled = probe.first(kernel, stalled, Fact.StalledStep.class) != null;
         boolean isDue =
                 isStalled || step.missing() == 0 || (hasDeadline && probe.ageMillis(kernel, step.deadlineMillis()) > 0);
+        BiConsumer<String, Runnable> add = (state, causes) ->
+                trail.add(Wait.Kind.CONTINUATION, kernel, step.id(), ageMillis, what + ", which " + state, causes);
         if (step.hasFailed()) {
-            trail.add(
-                    Wait.Kind.CONTINUATION,
-                    kernel,
-                    step.id(),
-                    ageMillis,
-                    what + ", which failed: `vatline failures` can retry it");
+            add.accept("failed: `vatline failures` can retry it", () -> {});
         } else if (probe.row(kernel, Space.STALLS, vat, step.id(), Fact.Stalled.class) != null) {
-            trail.add(
-                    Wait.Kind.CONTINUATION,
-                    kernel,
-                    step.id(),
-                    ageMillis,
-                    what + ", which is parked alone",
-                    () -> new ParkedWaits(probe, trail).parked(kernel, step.id()));
+            add.accept("is parked alone", () -> new ParkedWaits(probe, trail).parked(kernel, step.id()));
         } else if (step.awaitsCut() && !isStalled) {
-            trail.add(
-                    Wait.Kind.CONTINUATION,
-                    kernel,
-                    step.id(),
-                    ageMillis,
-                    what + ", which runs only if a connection is cut");
+            add.accept("runs only if a connection is cut", () -> {});
         } else if (isDue) {
-            trail.add(Wait.Kind.CONTINUATION, kernel, step.id(), ageMillis, what + ", which is ready to run", () -> {
+            add.accept("is ready to run", () -> {
                 if (!new ParkedWaits(probe, trail).explain(vat, step.object(), "the step")) {
                     why.traffic.paced(vat, step.object(), "the step");
                 }
@@ -128,14 +115,9 @@ final class ResolverWaits {
         } else if (step.promises().length == 0) {
             trail.add(Wait.Kind.TIMER, kernel, step.id(), ageMillis, what + ", which runs at " + deadline);
         } else {
-            trail.add(
-                    Wait.Kind.CONTINUATION,
-                    kernel,
-                    step.id(),
-                    ageMillis,
-                    what + ", which waits for " + step.missing() + " of "
-                            + Words.count(step.promises().length, "promise")
-                            + (hasDeadline ? ", or until " + deadline : ""),
+            String missing = step.missing() + " of " + Words.count(step.promises().length, "promise");
+            add.accept(
+                    "waits for " + missing + (hasDeadline ? ", or until " + deadline : ""),
                     () -> awaited(kernel, vat, step.promises()));
         }
     }

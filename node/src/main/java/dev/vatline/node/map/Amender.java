@@ -95,15 +95,13 @@ final class Amender {
             return;
         }
         List<Seat> held = movableSeats(node);
-        List<Member> others = draft.nodes.stream()
+        List<Member> others = draft.running(roll)
                 .filter(other -> other.region().equals(node.region()) && other.id() != node.id())
-                .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
                 .toList();
         for (Seat seat : held) {
             // The map's replica, or a spread follower, goes to another region once no running node of its own can take
             // it.
-            boolean canCross = draft.nodes.stream()
-                    .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
+            boolean canCross = draft.running(roll)
                     .anyMatch(other -> seat.kernel() == Charter.KEEPERS
                             ? !seat.replicas().contains(other.id())
                             : Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
@@ -136,7 +134,7 @@ final class Amender {
         return draft.layout.placement() == Placement.SPREAD
                 && !roll.isPresent(node.id())
                 && seat.leaving().stream()
-                        .anyMatch(other -> draft.nodes.get(other).standing() == Standing.ACTIVE
+                        .anyMatch(other -> draft.isActive(other)
                                 && roll.isPresent(other)
                                 && Crossings.isInAFreeRegion(draft, seat, other));
     }
@@ -243,9 +241,8 @@ final class Amender {
         if (old.replicas() == 1) {
             throw new Objection("each kernel has one replica, so there is nothing to place");
         }
-        Map<String, Long> running = draft.nodes.stream()
-                .filter(node -> node.standing() == Standing.ACTIVE && roll.isPresent(node.id()))
-                .collect(Collectors.groupingBy(Member::region, Collectors.counting()));
+        Map<String, Long> running =
+                draft.running(roll).collect(Collectors.groupingBy(Member::region, Collectors.counting()));
         if (spreads && running.size() < old.replicas()) {
             throw new Objection("replicas that are spread need running nodes in %d regions, and there are some in %d"
                     .formatted(old.replicas(), running.size()));

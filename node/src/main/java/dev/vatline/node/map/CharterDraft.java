@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The next version of a charter, while it is being edited. */
 final class CharterDraft {
@@ -50,6 +51,19 @@ final class CharterDraft {
 
     void put(Member node) {
         nodes.set(node.id(), node);
+    }
+
+    String regionOf(int node) {
+        return nodes.get(node).region();
+    }
+
+    boolean isActive(int node) {
+        return nodes.get(node).standing() == ClusterMap.Standing.ACTIVE;
+    }
+
+    /** The nodes that are heard from, and are not leaving. */
+    Stream<Member> running(CheckIns roll) {
+        return nodes.stream().filter(node -> isActive(node.id()) && roll.isPresent(node.id()));
     }
 
     List<Seat> kernels() {

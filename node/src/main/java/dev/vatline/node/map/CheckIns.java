@@ -49,8 +49,7 @@ final class CheckIns {
 
     /** The newest cluster version that every node has. It is zero while one is silent, since that may come back on any release. */
     int commonVersion(ClusterMap map) {
-        return map.nodes().stream()
-                .filter(node -> node.standing() != Standing.REMOVED)
+        return map.members().stream()
                 .mapToInt(node -> isPresent(node.id()) ? supportedVersions.getOrDefault(node.id(), 0) : 0)
                 .min()
                 .orElse(0);

@@ -22,9 +22,8 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
                 .sorted(Comparator.comparingLong(region -> replicasIn(seat, region)))
                 .toList();
         for (int node : seat.replicas().reversed()) {
-            String region = draft.nodes.get(node).region();
-            boolean isGone =
-                    !usableRegions.contains(region) && draft.nodes.get(node).standing() != Standing.ACTIVE;
+            String region = draft.regionOf(node);
+            boolean isGone = !usableRegions.contains(region) && !draft.isActive(node);
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }
@@ -61,18 +60,17 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
      */
     static boolean mayFollowFrom(CharterDraft draft, Seat seat, int node, String region) {
         return draft.layout.placement() != Placement.REGION
-                && !draft.nodes.get(node).region().equals(seat.region())
+                && !draft.regionOf(node).equals(seat.region())
                 && seat.holders().stream()
-                        .filter(holder -> seat.replicas().contains(holder)
-                                || draft.nodes.get(holder).standing() == Standing.ACTIVE)
-                        .noneMatch(holder -> draft.nodes.get(holder).region().equals(region));
+                        .filter(holder -> seat.replicas().contains(holder) || draft.isActive(holder))
+                        .noneMatch(holder -> draft.regionOf(holder).equals(region));
     }
 
     /** Whether a node is in a region where a group is to have no replica. */
     static boolean isInAFreeRegion(CharterDraft draft, Seat seat, int node) {
-        String region = draft.nodes.get(node).region();
+        String region = draft.regionOf(node);
         return seat.replicas().stream()
-                .noneMatch(replica -> draft.nodes.get(replica).region().equals(region));
+                .noneMatch(replica -> draft.regionOf(replica).equals(region));
     }
 
     /** The placement is spread only once every kernel's leader has said that its voters are. */
@@ -88,15 +86,14 @@ record Crossings(CharterDraft draft, CheckIns roll, List<String> usableRegions) 
     private boolean hasNoSuccessorNearby(Seat seat, int node) {
         Member leaver = draft.nodes.get(node);
         return leaver.standing() != Standing.ACTIVE
-                && draft.nodes.stream()
+                && draft.running(roll)
                         .filter(other -> other.region().equals(leaver.region()))
-                        .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
                         .allMatch(other -> seat.replicas().contains(other.id()));
     }
 
     private long replicasIn(Seat seat, String region) {
         return seat.replicas().stream()
-                .filter(node -> draft.nodes.get(node).region().equals(region))
+                .filter(node -> draft.regionOf(node).equals(region))
                 .count();
     }
 }

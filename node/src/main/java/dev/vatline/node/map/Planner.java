@@ -116,32 +116,30 @@ final class Planner {
     private void evacuate() {
         for (Seat seat : draft.liveSeats()) {
             Optional<Integer> unfit = seat.replicas().stream()
-                    .filter(node -> roll.isDead(node) || draft.nodes.get(node).standing() != Standing.ACTIVE)
+                    .filter(node -> roll.isDead(node) || !draft.isActive(node))
                     .min(Comparator.comparing(roll::isPresent));
             // A move that is under way is overtaken only when one of its nodes is gone, or it would never end.
             if (unfit.isPresent()
                     && (seat.leaving().isEmpty() || !roll.isPresent(unfit.get()))
                     && canChange(seat, roll)) {
                 int from = unfit.get();
-                String region = draft.nodes.get(from).region();
+                String region = draft.regionOf(from);
                 emptiest(region, seat.holders())
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                         .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
                                 new Shift(seat, from, to),
-                                draft.nodes.get(from).standing() == Standing.ACTIVE
-                                        ? "its node is dead"
-                                        : "its node is being removed"));
+                                draft.isActive(from) ? "its node is dead" : "its node is being removed"));
             }
         }
     }
 
     /** A node that the group was leaving, to which it can go back. Replicas that are spread must stay so. */
     private Optional<Integer> stillAtHand(Seat seat, int lost) {
-        String lostRegion = draft.nodes.get(lost).region();
+        String lostRegion = draft.regionOf(lost);
         return seat.leaving().stream()
                 .filter(node -> {
-                    String region = draft.nodes.get(node).region();
+                    String region = draft.regionOf(node);
                     return usable(region).contains(node)
                             && (region.equals(lostRegion)
                                     || draft.layout.placement() != Placement.SPREAD
@@ -175,7 +173,7 @@ final class Planner {
     }
 
     private boolean areAllIn(String region, List<Integer> nodes) {
-        return nodes.stream().allMatch(node -> draft.nodes.get(node).region().equals(region));
+        return nodes.stream().allMatch(node -> draft.regionOf(node).equals(region));
     }
 
     private void cross() {
@@ -203,7 +201,7 @@ final class Planner {
         for (Seat seat : draft.liveKernels()) {
             int leader = seat.replicas().getFirst();
             if (draft.layout.placement() == Placement.SPREAD
-                    && !draft.nodes.get(leader).region().equals(seat.region())
+                    && !draft.regionOf(leader).equals(seat.region())
                     && isSteady(seat)) {
                 seat.replicas().stream()
                         .filter(usable(seat.region())::contains)
@@ -299,8 +297,7 @@ final class Planner {
         for (Seat seat : draft.liveKernels()) {
             int leader = seat.replicas().getFirst();
             seat.replicas().stream()
-                    .filter(node ->
-                            draft.nodes.get(node).region().equals(seat.region()) && ledBy[leader] - ledBy[node] >= 2)
+                    .filter(node -> draft.regionOf(node).equals(seat.region()) && ledBy[leader] - ledBy[node] >= 2)
                     .map(node -> new Shift(seat, leader, node))
                     .filter(this::mayEven)
                     .min(Comparator.comparingInt(shift -> ledBy[shift.to()]))
@@ -328,9 +325,7 @@ final class Planner {
     }
 
     private boolean isUsable(int node) {
-        return draft.nodes.get(node).standing() == Standing.ACTIVE
-                && roll.isPresent(node)
-                && !roll.mayHaveWrongFolder(node);
+        return draft.isActive(node) && roll.isPresent(node) && !roll.mayHaveWrongFolder(node);
     }
 
     private Optional<Integer> emptiest(String region, List<Integer> except) {

@@ -40,7 +40,7 @@ record Retreats(CharterDraft draft, CheckIns roll) {
         Seat back = seat;
         for (int to : sound) {
             Optional<Integer> from = left.stream()
-                    .filter(node -> regionOf(node).equals(regionOf(to)))
+                    .filter(node -> draft.regionOf(node).equals(draft.regionOf(to)))
                     .findFirst();
             if (from.isPresent()) {
                 left.removeIf(from.get()::equals);
@@ -60,9 +60,5 @@ record Retreats(CharterDraft draft, CheckIns roll) {
                 seat.holders().stream().filter(node -> !kept.contains(node)).toList();
         Seat back = new Seat(seat.kernel(), seat.region(), kept, left);
         return draft.layout.placement().fits(back, draft.nodes) ? back : seat;
-    }
-
-    private String regionOf(int node) {
-        return draft.nodes.get(node).region();
     }
 }

@@ -1,7 +1,6 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.node.charter.Self;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,9 +45,9 @@ final class Announcements {
     }
 
     private boolean isFarFellow(Seat seat, int node) {
-        ClusterMap map = self.map();
+
         return seat.holders().contains(self.id())
                 && seat.holders().contains(node)
-                && !map.node(node).region().equals(map.node(self.id()).region());
+                && self.map().areApart(self.id(), node);
     }
 }

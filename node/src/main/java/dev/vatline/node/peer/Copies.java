@@ -3,7 +3,6 @@ package dev.vatline.node.peer;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -196,13 +195,7 @@ public final class Copies {
     }
 
     boolean isFar(int node) {
-        int here = self.id();
-        ClusterMap map = self.map();
-        return isEnabled
-                && here != ClusterMap.NOBODY
-                && node >= 0
-                && node < map.nodes().size()
-                && !map.node(node).region().equals(map.node(here).region());
+        return isEnabled && self.map().areApart(self.id(), node);
     }
 
     private static Flow flow(Map<Integer, Flow> flows, int from, int to) {

@@ -139,14 +139,12 @@ public final class Crowding {
     }
 
     private List<Integer> neighbours() {
-        List<ClusterMap.Member> nodes = self.map().nodes();
-        return self.id() == ClusterMap.NOBODY
-                ? List.of()
-                : nodes.stream()
-                        .filter(node -> node.id() != self.id()
-                                && node.standing() == ClusterMap.Standing.ACTIVE
-                                && node.region().equals(nodes.get(self.id()).region()))
-                        .map(ClusterMap.Member::id)
-                        .toList();
+        String region = self.map().regionOf(self.id());
+        return self.map().nodes().stream()
+                .filter(node -> node.id() != self.id()
+                        && node.standing() == ClusterMap.Standing.ACTIVE
+                        && node.region().equals(region))
+                .map(ClusterMap.Member::id)
+                .toList();
     }
 }

@@ -110,7 +110,7 @@ final class Diversions {
             return ClusterMap.NOBODY;
         }
         Way way = new Way(node, lane);
-        if (cutRegions.contains(regionOf(node)) && !provenDirect.containsKey(way)) {
+        if (cutRegions.contains(self.map().regionOf(node)) && !provenDirect.containsKey(way)) {
             doubt(node, lane);
         }
         Doubt doubt = doubts.get(way);
@@ -194,7 +194,10 @@ final class Diversions {
         for (Way way : List.copyOf(doubts.keySet())) {
             review(way, Objects.requireNonNull(doubts.get(way)));
         }
-        provenDirect.keySet().removeIf(way -> !isJustProven(way) && !cutRegions.contains(regionOf(way.node)));
+        provenDirect
+                .keySet()
+                .removeIf(way ->
+                        !isJustProven(way) && !cutRegions.contains(self.map().regionOf(way.node)));
         isTickScheduled = false;
         scheduleTick();
     }
@@ -232,7 +235,7 @@ final class Diversions {
             echo(way, doubt);
         }
         if (doubt.middle != ClusterMap.NOBODY) {
-            cutRegions.add(regionOf(way.node));
+            cutRegions.add(self.map().regionOf(way.node));
         }
     }
 
@@ -260,8 +263,8 @@ final class Diversions {
 
     /** The nodes that are in neither this one's region nor another's. There are none for a node of this region. */
     private List<Integer> middles(int node) {
-        String own = regionOf(self.id());
-        String other = regionOf(node);
+        String own = self.map().regionOf(self.id());
+        String other = self.map().regionOf(node);
         return own.equals(other) || own.isEmpty() || other.isEmpty()
                 ? List.of()
                 : self.map().nodes().stream()
@@ -270,10 +273,5 @@ final class Diversions {
                                 !member.region().equals(own) && !member.region().equals(other))
                         .map(ClusterMap.Member::id)
                         .toList();
-    }
-
-    private String regionOf(int node) {
-        List<ClusterMap.Member> nodes = self.map().nodes();
-        return node >= 0 && node < nodes.size() ? nodes.get(node).region() : "";
     }
 }

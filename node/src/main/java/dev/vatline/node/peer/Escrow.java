@@ -6,7 +6,6 @@ import dev.vatline.node.peer.PeerMessage.Entrusted;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.PeerMessage.Relayed;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,13 +72,14 @@ final class Escrow {
         bytesThisSecond = (second == nowMillis / 1000 ? bytesThisSecond : 0) + link.packet().length;
         second = nowMillis / 1000;
         if (link.packet().length <= MOST_PACKET_BYTES && bytesThisSecond <= MOST_BYTES_PER_SECOND) {
-            recent.computeIfAbsent(regionOf(node), _ -> new ArrayDeque<>()).add(new Sent(node, link, nowMillis));
+            recent.computeIfAbsent(self.map().regionOf(node), _ -> new ArrayDeque<>())
+                    .add(new Sent(node, link, nowMillis));
         }
         bytesThisSecond = Math.min(bytesThisSecond, MOST_BYTES_PER_SECOND);
         if (carriers.isEmpty()) {
             loop.execute(this::entrust);
         }
-        carriers.put(regionOf(node), firstStop);
+        carriers.put(self.map().regionOf(node), firstStop);
     }
 
     void take(int node, Entrusted copies) {
@@ -91,14 +91,14 @@ final class Escrow {
                 loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
             }
             heldBytes += bytes;
-            holdings.computeIfAbsent(regionOf(node), _ -> new Holding())
+            holdings.computeIfAbsent(self.map().regionOf(node), _ -> new Holding())
                     .copies
                     .add(new Held(copies, node, bytes, loop.steadyMillis()));
         }
     }
 
     void heard(int node) {
-        Holding holding = heldBytes == 0 ? null : holdings.get(regionOf(node));
+        Holding holding = heldBytes == 0 ? null : holdings.get(self.map().regionOf(node));
         if (holding != null) {
             holding.heardMillis = loop.steadyMillis();
             holding.isAsked = false;
@@ -155,10 +155,5 @@ final class Escrow {
             }
             heldBytes -= holding.copies.remove().bytes;
         }
-    }
-
-    private String regionOf(int node) {
-        List<ClusterMap.Member> nodes = self.map().nodes();
-        return node >= 0 && node < nodes.size() ? nodes.get(node).region() : "";
     }
 }

@@ -83,7 +83,7 @@ public final class PeerHandshake implements Connection.Listener {
             refuse(objection);
         } else if (member != null) {
             meet(member, hello);
-        } else if (charter.map().nodes().stream().anyMatch(node -> node.name().equals(name))) {
+        } else if (charter.map().hasRemoved(name)) {
             connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
             refuse(name + " has been removed from the cluster");
         } else if (hello.charterVersion() > charter.version()) {

@@ -127,6 +127,10 @@ public record ClusterMap(
                 : kernels.stream().filter(seat -> !seat.isGone()).toList();
     }
 
+    public List<Integer> liveKernelIds() {
+        return liveKernels().stream().map(Seat::kernel).toList();
+    }
+
     /** The kernels that take new vats and sessions. */
     public List<Seat> openKernels() {
         return liveKernels().stream().filter(seat -> !isReplaced(seat.kernel)).toList();
@@ -140,13 +144,11 @@ public record ClusterMap(
     }
 
     public long removedNodes() {
-        return nodes.stream()
-                .filter(node -> node.standing() == Standing.REMOVED)
-                .count();
+        return (long) nodes.size() - members().size();
     }
 
     public boolean isAbandoned(int kernel) {
-        return kernel(kernel).isGone() && !isReplaced(kernel);
+        return kernel < kernels.size() && kernel(kernel).isGone() && !isReplaced(kernel);
     }
 
     public boolean isReplaced(int kernel) {
@@ -234,6 +236,28 @@ public record ClusterMap(
         return nodes.get(id);
     }
 
+    /** The nodes that have not been removed. */
+    public List<Member> members() {
+        return nodes.stream().filter(node -> node.standing != Standing.REMOVED).toList();
+    }
+
+    /** A node's name, also when its number is newer than this map. */
+    public String nameOf(int node) {
+        return node >= 0 && node < nodes.size() ? node(node).name : "node " + node;
+    }
+
+    /** Empty for a number that this map does not have. */
+    public String regionOf(int node) {
+        return node >= 0 && node < nodes.size() ? node(node).region : "";
+    }
+
+    /** Whether two nodes are known to be in different regions. */
+    public boolean areApart(int one, int other) {
+        return !regionOf(one).isEmpty()
+                && !regionOf(other).isEmpty()
+                && !regionOf(one).equals(regionOf(other));
+    }
+
     public Seat kernel(int id) {
         return kernels.get(id);
     }
@@ -272,16 +296,16 @@ public record ClusterMap(
         if (first == 0) {
             in.list(Replaced::read).forEach(entry -> replaced.put(entry.kernel(), entry));
         }
-        ClusterMap seats = new ClusterMap(
-                cluster, version, first == 0 ? in.count() : first, in.list(Member::read), in.list(Seat::read));
+        int directoryKernels = first == 0 ? in.count() : first;
+        List<Member> nodes = in.list(Member::read);
+        List<Seat> seats = in.list(Seat::read);
         List<Heir> heirs = new ArrayList<>();
-        for (Seat seat : seats.kernels) {
+        for (Seat seat : seats) {
             if (seat.isGone() && !replaced.containsKey(seat.kernel)) {
-                heirs.add(new Heir(seat.kernel, in.below(seats.kernels.size()), in.flag()));
+                heirs.add(new Heir(seat.kernel, in.below(seats.size()), in.flag()));
             }
         }
-        ClusterMap map = new ClusterMap(
-                seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs, replaced);
+        ClusterMap map = new ClusterMap(cluster, version, directoryKernels, nodes, seats, heirs, replaced);
         for (int id = 0; id < map.nodes.size(); id++) {
             if (map.node(id).id != id) {
                 throw new MalformedException("the map's nodes are out of order");

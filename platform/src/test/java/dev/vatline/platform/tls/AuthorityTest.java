@@ -29,7 +29,6 @@ class AuthorityTest {
     @Test
     void aCertificateNamesItsNode() {
         assertThat(ann.load().nodeName()).isEqualTo("ann");
-        
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.KernelFile;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.Restore;
+import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -111,7 +112,7 @@ class CutTest {
             SimulatedNode victim = world.leaderOf(4);
             int[] remaining = {step};
             Path path = folder.resolve("step-" + step);
-            Backup.Waiter waiter = reply -> {
+            Waiter waiter = reply -> {
                 if (--remaining[0] == 0) {
                     victim.crash();
                 }
