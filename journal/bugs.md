@@ -31,6 +31,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A dismissal or retry that had been done was reported as not done](bug-repeated-decision-counted-nothing.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](bug-displaced-processes-were-forgotten.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](bug-failed-promise-in-a-page.md)
+- [A client ends when a reference that it was shown early is lost](bug-preview-outlived-its-sender.md)
 - [A failure was listed nowhere after `break` or `abandon`](bug-failure-unlisted-after-break-or-abandon.md)
 - [A failure went unlisted if its caller was ended while it waited](bug-ended-vats-failure-unlisted.md)
 - [A failure's text was saved once for each call that it refused](bug-failure-saved-for-each-refused-call.md)

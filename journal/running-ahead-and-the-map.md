@@ -51,4 +51,5 @@ Rows of the third release need no migration: a term that has stored an early bat
 No random run had combined `spread` with `abandon`, since spread kernels outlive a region. `sim --abandon --spread` loses two nodes that share kernels, just after one of them has sent early,
 and one usual run in 221 does too. Each packet's sending and early arrival leave a mark in the rows. A run fails if a kernel keeps an arrival whose sending was taken back, even if no program noticed.
 
-With the leader that did not wait, 13 of the first 60 seeds failed: ten on that check, two on a batch that was both final and dead, and one on a promise that settled in two ways. With the wait, none did. The next 240 found only a fault of the harness, which named too few kernels when one was moving.
+With the leader that did not wait, 13 of the first 60 seeds failed: ten on that check, two on a batch that was both final and dead, and one on a promise that settled in two ways. With the wait, none did.
+Another 400 found a fault of the harness, which named too few kernels when one was moving, and [a bug in previews](bug-preview-outlived-its-sender.md). That may also have been the thirteenth.
