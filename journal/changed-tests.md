@@ -501,3 +501,16 @@ Two cases of `FirstValuesTest` had a migration overwrite a field that was beside
 
 `KernelDriverTest` sent one request twice, and expected a count of 0 the second time. It now expects the first count from the new leader, 0 for a new request, and that the call ran once.
 `LongHandoverTest` demanded only that no count was negative during a move. It now demands the exact count throughout.
+
+## A review of the changes since 2836c65f
+
+Someone who wrote none of them compared the names of all tests. They read the diffs of the tests of keys, promises, timers, clocks, moves and backups, and the changed assertions of those of founding, retiring and running ahead.
+They did not read `MigrationsTest`, `TrustedProgramTest`, `TwinRestoresTest`, `InitTest` or the tests of full heaps. Three replacements were weaker:
+
+| Test | What it lost | Now |
+|---|---|---|
+| `OrderBehindRepeatsTest` | Calls that wait behind a first target which fails, or turns out to be another object. Stored sessions still have such calls | `SavedWaitingKeysTest` demands both |
+| `SavedKeysTest` | The result of one true retry under a key of format 2 | It stays `UNKNOWN`, and the changelog has the step |
+| `FirstReleaseOrdersTest` | Two objects of the first release ran, and are now parked until an upgrade | Nothing is lost, and the changelog has the step |
+
+`LibrariesTest` now vouches for Commons Lang's reflection on static members, so that its forbidden calls still reach the guards in a turn.

@@ -21,6 +21,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The third release wrote the saved folder by {@link #leaveWork}. It sent keyed requests whose promises had not resolved. */
 class SavedWaitingKeysTest {
@@ -119,6 +121,24 @@ class SavedWaitingKeysTest {
             assertThat(cluster.total(Census::continuations)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
             assertThat(cluster.total(Census::anomalies)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitingCallsGoOnIfTheFirstTargetFailsOrIsAnotherObject(boolean fails, @TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-waiting-keys", data);
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
+                Client client = open(cluster)) {
+            Diary ann = client.lookup("ann", Diary.class);
+            Diary bob = client.lookup("bob", Diary.class);
+            bob.decide(fails ? client.lookup("nobody", Diary.class) : bob);
+            cluster.settle();
+
+            assertUnknown(client, client.once("first", () -> ann.note("first")));
+            assertThat(client.await(ann.lines())).containsExactly("second", "third");
+            assertThat(client.await(bob.lines())).filteredOn("first"::equals).hasSize(fails ? 0 : 1);
         }
     }
 
