@@ -8,13 +8,10 @@ import dev.vatline.kernel.store.Space;
 import java.util.Objects;
 
 /** Formats 1 and 2 kept only a blob's count of mentions, and not its size beside that. */
-final class BlobSizes extends RowMigration {
-    BlobSizes() {
-        super(Space.BLOB_COUNTS);
-    }
+final class BlobSizes {
+    private BlobSizes() {}
 
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
         Decoder in = new Decoder(row.value());
         long mentions = in.number();
         if (in.remaining() == 0) {

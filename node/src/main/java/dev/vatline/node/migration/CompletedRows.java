@@ -6,16 +6,11 @@ import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 
 /** Gives each {@link OpenEndedRow} of a space all its fields. */
-final class CompletedRows extends RowMigration {
-    private final Space space;
+final class CompletedRows {
+    private CompletedRows() {}
 
-    CompletedRows(Space space) {
-        super(space);
-        this.space = space;
-    }
-
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
+        Space space = Space.of(row.key());
         byte[] whole = OpenEndedRow.complete(space, row.value());
         kernel.rows().put(row.key(), whole);
         if (SavedSizes.SPACES.contains(space)) {

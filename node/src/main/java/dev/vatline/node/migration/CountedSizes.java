@@ -23,7 +23,7 @@ final class CountedSizes implements Migration {
             return firstPosition(kernel);
         }
         Space space = Space.of(position);
-        byte[] next = new OfSpace(space).step(kernel, position);
+        byte[] next = Migration.ofRows(space, CountedSizes::count).step(kernel, position);
         int following = SavedSizes.SPACES.indexOf(space) + 1;
         return next != null || following == SavedSizes.SPACES.size()
                 ? next
@@ -39,29 +39,20 @@ final class CountedSizes implements Migration {
         return uncounted == null ? null : Arrays.copyOf(uncounted, Math.max(1, uncounted.length - 1));
     }
 
-    private static final class OfSpace extends RowMigration {
-        private final Space space;
-
-        OfSpace(Space space) {
-            super(space);
-            this.space = space;
+    private static void count(StoredGroup kernel, Rows.Row row) {
+        Space space = Space.of(row.key());
+        long holder = ByteBuffer.wrap(row.key()).getLong(1);
+        Store store = kernel.store();
+        if (space == Space.OBJECT_ROWS) {
+            byte[] export = kernel.rows().get(Key.toBytes(Space.EXPORTS, holder, 0));
+            long vat = export == null ? holder : new Decoder(export).name();
+            store.savedSizes.objectRowChanged(vat, row.key(), null, Decoder.whole(row.value(), Value::read));
+            return;
         }
-
-        @Override
-        void migrate(StoredGroup kernel, Rows.Row row) {
-            long holder = ByteBuffer.wrap(row.key()).getLong(1);
-            Store store = kernel.store();
-            if (space == Space.OBJECT_ROWS) {
-                byte[] export = kernel.rows().get(Key.toBytes(Space.EXPORTS, holder, 0));
-                long vat = export == null ? holder : new Decoder(export).name();
-                store.savedSizes.objectRowChanged(vat, row.key(), null, Decoder.whole(row.value(), Value::read));
-                return;
-            }
-            long[] bytes = {row.value().length};
-            Decoder in = Store.open(kernel.rows(), row.value(), blobBytes -> bytes[0] += blobBytes);
-            var _ = space == Space.STATES ? Value.read(in) : OpenEndedRow.complete(space, row.value(), in);
-            store.noteLoaded(bytes[0]);
-            store.savedSizes.tableRowChanged(space, holder, 1, bytes[0]);
-        }
+        long[] bytes = {row.value().length};
+        Decoder in = Store.open(kernel.rows(), row.value(), blobBytes -> bytes[0] += blobBytes);
+        var _ = space == Space.STATES ? Value.read(in) : OpenEndedRow.complete(space, row.value(), in);
+        store.noteLoaded(bytes[0]);
+        store.savedSizes.tableRowChanged(space, holder, 1, bytes[0]);
     }
 }

@@ -6,48 +6,33 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Space;
 
 /** A call to a client stored its id only if it was a retry, since any other was known by its number. Now each stores one. */
 final class ExplicitCallIds {
+    private static final byte DELIVER = 3;
+    private static final byte DELIVER_RETRY = 6;
+
     private ExplicitCallIds() {}
 
     /** The calls that clients have not answered. */
-    static final class InOpenCalls extends RowMigration {
-        InOpenCalls() {
-            super(Space.OPEN_CALLS);
-        }
-
-        @Override
-        void migrate(StoredGroup kernel, Rows.Row row) {
-            Decoder in = kernel.open(row);
-            var _ = Call.readFields(in);
-            if (in.remaining() == 0) {
-                appendId(kernel, row, Key.of(row.key()).minor());
-            }
+    static void addToCall(StoredGroup kernel, Rows.Row row) {
+        Decoder in = kernel.open(row);
+        var _ = Call.readFields(in);
+        if (in.remaining() == 0) {
+            appendId(kernel, row, Key.of(row.key()).minor());
         }
     }
 
     /** The events that deliver them. */
-    static final class InEvents extends RowMigration {
-        private static final byte DELIVER = 3;
-        private static final byte DELIVER_RETRY = 6;
-
-        InEvents() {
-            super(Space.EVENTS);
-        }
-
-        @Override
-        void migrate(StoredGroup kernel, Rows.Row row) {
-            Decoder in = new Decoder(row.value());
-            int tag = in.tag();
-            if (tag == DELIVER) {
-                appendId(kernel, row, in.name());
-            } else if (tag == DELIVER_RETRY) {
-                byte[] event = row.value().clone();
-                event[0] = DELIVER;
-                kernel.rows().put(row.key(), event);
-            }
+    static void addToEvent(StoredGroup kernel, Rows.Row row) {
+        Decoder in = new Decoder(row.value());
+        int tag = in.tag();
+        if (tag == DELIVER) {
+            appendId(kernel, row, in.name());
+        } else if (tag == DELIVER_RETRY) {
+            byte[] event = row.value().clone();
+            event[0] = DELIVER;
+            kernel.rows().put(row.key(), event);
         }
     }
 

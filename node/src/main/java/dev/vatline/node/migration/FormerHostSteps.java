@@ -14,17 +14,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Formats 1 and 2 could save three steps in the making of a vat that hosts no longer have. Each becomes its successor. */
-final class FormerHostSteps extends RowMigration {
+final class FormerHostSteps {
     private static final int CBOR_TEXT = 0x60;
     private static final byte CBOR_TWO_BYTES = 0x19;
     private static final byte[] NO_ARGUMENT = {};
 
-    FormerHostSteps() {
-        super(Space.CONTINUATIONS);
-    }
+    private FormerHostSteps() {}
 
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
         Key key = Key.of(row.key());
         if (!Names.isSystemVat(key.major())) {
             return;

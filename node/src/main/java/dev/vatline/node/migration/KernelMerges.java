@@ -18,7 +18,7 @@ import java.util.Optional;
  * Format 3 retired a kernel by merging it into an heir, and every kernel kept a row on how far that had got. The row of a merge
  * that has ended becomes an alias. One that was abandoned half way is dropped, and one that is under way is refused.
  */
-final class KernelMerges extends RowMigration implements Obstacle {
+final class KernelMerges implements Obstacle {
     /** The stage from which all that the merged kernel sent or was sent has passed. */
     private static final int FLUSHED = 3;
 
@@ -36,12 +36,7 @@ final class KernelMerges extends RowMigration implements Obstacle {
         }
     }
 
-    KernelMerges() {
-        super(Space.ALIASES);
-    }
-
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
         Table<Merge> merges = kernel.table(Space.ALIASES, Merge::writeAlias, Merge::read);
         long merged = Key.of(row.key()).major();
         if (Objects.requireNonNull(merges.edit(merged, 0)).stage < FLUSHED) {

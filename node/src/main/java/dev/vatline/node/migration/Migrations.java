@@ -1,6 +1,7 @@
 package dev.vatline.node.migration;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,19 +14,19 @@ public final class Migrations {
     static List<Migration> ofKernels() {
         List<Migration> all = new ArrayList<>();
         all.add(new ListedTableSizes());
-        all.add(new BlobSizes());
+        all.add(Migration.ofRows(Space.BLOB_COUNTS, BlobSizes::migrate));
         all.add(new CountedSizes());
         all.add(new SelfMentions());
-        OpenEndedRow.SPACES.forEach(space -> all.add(new CompletedRows(space)));
-        all.add(new ParkedFrames());
-        all.add(new SentFrames());
-        all.add(new DeletedRows(SentFrames.LEAVING_CHUNKS));
-        all.add(new DeletedRows(SentFrames.ARRIVED_CHUNKS));
-        all.add(new FormerHostSteps());
+        OpenEndedRow.SPACES.forEach(space -> all.add(Migration.ofRows(space, CompletedRows::migrate)));
+        all.add(Migration.ofRows(Space.PARKED, ParkedFrames::migrate));
+        all.add(Migration.ofRows(Space.OUTBOXES, SentFrames::migrate));
+        all.add(Migration.deleting(SentFrames.LEAVING_CHUNKS));
+        all.add(Migration.deleting(SentFrames.ARRIVED_CHUNKS));
+        all.add(Migration.ofRows(Space.CONTINUATIONS, FormerHostSteps::migrate));
         all.add(new KeyFingerprints());
-        all.add(new KernelMerges());
-        all.add(new ExplicitCallIds.InOpenCalls());
-        all.add(new ExplicitCallIds.InEvents());
+        all.add(Migration.ofRows(Space.ALIASES, KernelMerges::migrate));
+        all.add(Migration.ofRows(Space.OPEN_CALLS, ExplicitCallIds::addToCall));
+        all.add(Migration.ofRows(Space.EVENTS, ExplicitCallIds::addToEvent));
         return all;
     }
 

@@ -9,7 +9,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 
 /** Rewrites the {@link StoredFrames} at a kernel's gate, whose rows could also end before the name of a relayed object. */
-final class ParkedFrames extends RowMigration {
+final class ParkedFrames {
     private record Parked(
             long position,
             long[] after,
@@ -37,16 +37,13 @@ final class ParkedFrames extends RowMigration {
         }
     }
 
-    ParkedFrames() {
-        super(Space.PARKED);
-    }
+    private ParkedFrames() {}
 
     static Frame in(StoredGroup kernel, Rows.Row row) {
         return Parked.readOld(kernel.open(row)).frame;
     }
 
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
         kernel.table(Space.PARKED, Parked::writeNew, Parked::readOld)
                 .edit(Key.of(row.key()).major(), 0);
     }

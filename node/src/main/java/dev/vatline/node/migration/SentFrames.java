@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** Rewrites the {@link StoredFrames} in a kernel's outboxes. A large bundle that format 2 kept in chunks becomes a blob. */
-final class SentFrames extends RowMigration {
+final class SentFrames {
     /** The space of those chunks. */
     static final byte LEAVING_CHUNKS = 45;
 
@@ -85,9 +85,7 @@ final class SentFrames extends RowMigration {
         }
     }
 
-    SentFrames() {
-        super(Space.OUTBOXES);
-    }
+    private SentFrames() {}
 
     static List<Frame> in(StoredGroup kernel, Rows.Row row) {
         Bundle bundle = Bundle.read(kernel.open(row));
@@ -100,8 +98,7 @@ final class SentFrames extends RowMigration {
         return frames;
     }
 
-    @Override
-    void migrate(StoredGroup kernel, Rows.Row row) {
+    static void migrate(StoredGroup kernel, Rows.Row row) {
         Key key = Key.of(row.key());
         int peer = (int) key.major();
         Table<Bundle> bundles = kernel.table(Space.OUTBOXES, Bundle::write, Bundle::read);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -73,12 +72,7 @@ class MigrationsTest {
     void eachRowIsVisitedOnceAndNoStepIsLarge(int count, int rowBytes) {
         IntStream.range(0, count).forEach(index -> rows.put(rowKey(index), new byte[rowBytes]));
         List<byte[]> visited = new ArrayList<>();
-        List<Migration> visit = List.of(new RowMigration(Space.OBJECT_ROWS) {
-            @Override
-            void migrate(StoredGroup group, Rows.Row row) {
-                visited.add(row.key());
-            }
-        });
+        List<Migration> visit = List.of(Migration.ofRows(Space.OBJECT_ROWS, (_, row) -> visited.add(row.key())));
 
         while (!new GroupMigrator(kernel, visit).isDone()) {
             int before = visited.size();
