@@ -60,5 +60,5 @@ public record ReplicaStatus(
     }
 
     /** What a leader knows of another member. */
-    public record Follower(int member, long syncedIndex, long silentMillis, boolean isCaughtUp) {}
+    public record Follower(int member, boolean isCaughtUp) {}
 }

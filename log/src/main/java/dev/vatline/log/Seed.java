@@ -6,11 +6,9 @@ import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.OfflineRows;
 import dev.vatline.platform.disk.Disk;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -24,54 +22,32 @@ public final class Seed implements AutoCloseable {
     private static final LogPosition POSITION = new LogPosition(LogPosition.ORIGIN.index() + 1, 1);
 
     private static final int WRITE_BYTES = 32 << 20;
-    private static final int ROW_BYTES = 96;
-
-    private static final class Insertion implements Checkpoint.Change {
-        private final Row row;
-
-        Insertion(Row row) {
-            this.row = row;
-        }
-
-        @Override
-        public byte[] key() {
-            return row.key();
-        }
-
-        @Override
-        public byte[] value() {
-            return row.value();
-        }
-    }
 
     private final int group;
     private final Disk folder;
     private final Checkpoint checkpoint;
     private final BitSet spaces = new BitSet();
-    private final List<Insertion> unwritten = new ArrayList<>();
-    private long unwrittenBytes;
+    private final OfflineRows rows;
 
     public Seed(Storage storage, int group) {
         this.group = group;
         folder = storage.folder(group);
         Disk own = folder.folder(Recovery.CHECKPOINT_PREFIX + GENERATION);
         checkpoint = storage.checkpoints().open(own);
+        rows = new OfflineRows(checkpoint);
         own.sync();
     }
 
     /** Keys are distinct, and best given in ascending order. */
     public void add(Row row) {
         spaces.set(row.key()[0] & 0xFF);
-        unwritten.add(new Insertion(row));
-        unwrittenBytes += ROW_BYTES + row.key().length + row.value().length;
-        if (unwrittenBytes >= WRITE_BYTES) {
-            write();
-        }
+        rows.insert(row.key(), row.value());
+        rows.flushAbove(WRITE_BYTES);
     }
 
     /** Makes it a whole replica. The salt is a random number. */
     public void finish(List<Integer> founders, long salt) {
-        write();
+        rows.flushAbove(0);
         checkpoint.write(List.of(new Mark(POSITION, Members.founders(founders), spaces).toCell()));
         LogFiles.begin(folder, group, GENERATION, POSITION, salt);
     }
@@ -79,14 +55,5 @@ public final class Seed implements AutoCloseable {
     @Override
     public void close() {
         checkpoint.close();
-    }
-
-    private void write() {
-        if (!unwritten.isEmpty()) {
-            unwritten.sort(Comparator.comparing(Insertion::key, Arrays::compareUnsigned));
-            checkpoint.write(unwritten);
-            unwritten.clear();
-            unwrittenBytes = 0;
-        }
     }
 }

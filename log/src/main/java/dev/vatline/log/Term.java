@@ -155,10 +155,7 @@ final class Term {
         List<Integer> voters = writer.log().membersAt(writer.commitIndex()).voters();
         return leader.followers().stream()
                 .map(follower -> new ReplicaStatus.Follower(
-                        follower.member(),
-                        follower.syncedIndex(),
-                        TimeUnit.NANOSECONDS.toMillis(follower.silentTicks() * Timing.TICK_NANOS),
-                        follower.steadyTicks() > 0 && voters.contains(follower.member())))
+                        follower.member(), follower.steadyTicks() > 0 && voters.contains(follower.member())))
                 .toList();
     }
 

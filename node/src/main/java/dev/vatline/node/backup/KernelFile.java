@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Limits;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows.Row;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -15,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -35,7 +35,7 @@ public record KernelFile(long bytes, long rows, String digest) {
     static final class Writer {
         private final Path path;
         private final FileChannel channel;
-        private final MessageDigest digest = newDigest();
+        private final MessageDigest digest = Tokens.newSha256();
         private long bytes;
         private long rows;
         private long syncedBytes;
@@ -71,7 +71,7 @@ public record KernelFile(long bytes, long rows, String digest) {
 
     /** Gives each row to {@code action}, which must not trust any until this has returned. */
     void readRows(Path path, Consumer<Row> action, LongConsumer bytesRead) {
-        MessageDigest found = newDigest();
+        MessageDigest found = Tokens.newSha256();
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
             long size = Files.size(path);
             if (size != bytes) {
@@ -114,13 +114,5 @@ public record KernelFile(long bytes, long rows, String digest) {
         CRC32C checksum = new CRC32C();
         checksum.update(body);
         return (int) checksum.getValue();
-    }
-
-    private static MessageDigest newDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -1,7 +1,5 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
 import java.util.List;
 
 /**
@@ -16,13 +14,4 @@ public record Incarnation(long number, long restoreMark, List<Displaced> displac
 
     /** One process of a node. */
     public record Displaced(int node, long number) {}
-
-    void write(Encoder out) {
-        out.number(number).number(restoreMark);
-        out.list(displaced, (each, to) -> to.number(each.node).number(each.number));
-    }
-
-    static Incarnation read(Decoder in) {
-        return new Incarnation(in.number(), in.number(), in.list(each -> new Displaced(each.count(), each.number())));
-    }
 }

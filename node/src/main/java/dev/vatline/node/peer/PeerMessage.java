@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.fatal.Culprit;
 import java.util.List;
@@ -23,8 +22,11 @@ public sealed interface PeerMessage {
         int group();
     }
 
+    /** Too rare to need a codec of its own. See {@link Records}. */
+    sealed interface Occasional extends PeerMessage {}
+
     /** For the node as a whole. */
-    sealed interface ForNode extends PeerMessage {}
+    sealed interface ForNode extends Occasional {}
 
     /** About the charter. */
     sealed interface OfMap extends ForNode {}
@@ -49,15 +51,15 @@ public sealed interface PeerMessage {
             implements OfLine {}
 
     /** The first answer to a member's {@link Hello}. */
-    record Introduction(Incarnation sender) implements OfLine {}
+    record Introduction(Incarnation sender) implements OfLine, Occasional {}
 
     /** Asks a process to show that it still runs, because another claims its name. See {@link Incarnations}. */
-    record Challenge(long challenger, boolean isAnswer) implements OfLine {}
+    record Challenge(long challenger, boolean isAnswer) implements OfLine, Occasional {}
 
     /** The last thing on a connection. It keeps its form in every version. */
     record Refused(String reason) implements OfLine {}
 
-    record Ping() implements OfLine {}
+    record Ping() implements OfLine, Occasional {}
 
     /** Asks for itself back, by the way that it came. */
     record Echo(boolean isAnswer) implements OfLine {}
@@ -133,7 +135,7 @@ public sealed interface PeerMessage {
     record Inquiry(int group, int from, long term, long number) implements ForGroup {}
 
     /** Between a kernel and the keepers. */
-    sealed interface OfTestaments extends ForGroup {}
+    sealed interface OfTestaments extends ForGroup, Occasional {}
 
     /** From a kernel's new leader to the keepers, or from them to a kernel that has asked. */
     record Testified(int group, Testament testament) implements OfTestaments {}
@@ -180,16 +182,16 @@ public sealed interface PeerMessage {
     record Leader(int group, int node, long term) implements PeerMessage {}
 
     /** One copy of a packet came much later than the other: this path is losing packets. */
-    record Lossy() implements PeerMessage {}
+    record Lossy() implements Occasional {}
 
     /** Asks a neighbour to be a funnel for the sender, which gets this many packets. */
-    record Enlist(int packetsPerSecond) implements PeerMessage {}
+    record Enlist(int packetsPerSecond) implements Occasional {}
 
     /** Agrees to {@link Enlist}, for the next second. */
-    record Enlisted() implements PeerMessage {}
+    record Enlisted() implements Occasional {}
 
     /** Asks that links' packets for one of the sender's kernels go through this node for a while. */
-    record Funnel(int group, int node) implements PeerMessage {}
+    record Funnel(int group, int node) implements Occasional {}
 
     /**
      * A message between two nodes, on its way to or from the funnel between them.
@@ -256,17 +258,8 @@ public sealed interface PeerMessage {
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
-            case Hello hello -> {
-                out.tag(0).number(hello.version).number(hello.fingerprint).text(hello.cluster);
-                out.text(hello.to).number(hello.charterVersion).number(hello.loop);
-                hello.sender.write(out.text(hello.lane.name()));
-                out.number(hello.meant);
-            }
-            case Introduction(Incarnation sender) -> sender.write(out.tag(33));
-            case Challenge(long challenger, boolean isAnswer) ->
-                out.tag(34).number(challenger).flag(isAnswer);
+            case Hello hello -> Records.write(Hello.class, hello, out.tag(0));
             case Refused(String reason) -> out.tag(1).text(reason);
-            case Ping _ -> out.tag(2);
             case Echo(boolean isAnswer) -> out.tag(30).flag(isAnswer);
             case Diversion diversion ->
                 out.tag(31)
@@ -276,7 +269,6 @@ public sealed interface PeerMessage {
                         .number(diversion.sender)
                         .number(diversion.meant)
                         .bytes(diversion.message);
-            case ForNode message -> Records.write(ForNode.class, message, out.tag(3));
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
@@ -294,10 +286,6 @@ public sealed interface PeerMessage {
                 out.tag(Tags.INQUIRY).number(inquiry.group).number(inquiry.from);
                 out.number(inquiry.term).number(inquiry.number);
             }
-            case Testified(int group, Testament testament) ->
-                testament.write(out.tag(45).number(group));
-            case Witnessed(int group, long term) -> out.tag(46).number(group).number(term);
-            case AskTestament it -> out.tag(47).number(it.group).number(it.from).number(it.lost);
             case Replication(int group, long serial, byte[] packet) ->
                 out.tag(Tags.REPLICATION).number(group).number(serial).bytes(packet);
             case ReplicationCopy copy -> {
@@ -317,14 +305,11 @@ public sealed interface PeerMessage {
                                 packets,
                                 (packet, to) ->
                                         to.number(packet.from).number(packet.to).bytes(packet.message));
-            case Lossy _ -> out.tag(6);
-            case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
-            case Enlisted _ -> out.tag(21);
-            case Funnel(int group, int node) -> out.tag(22).number(group).number(node);
             case Relayed relayed -> {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
+            case Occasional message -> Records.write(Occasional.class, message, out.tag(2));
         }
         return out.finish();
     }
@@ -347,31 +332,15 @@ public sealed interface PeerMessage {
     private static PeerMessage read(Decoder in) {
         int tag = in.tag();
         return switch (tag) {
-            case 0 ->
-                new Hello(
-                        in.count(),
-                        in.number(),
-                        in.text(),
-                        in.text(),
-                        in.number(),
-                        in.count(),
-                        ClusterMap.constant(Lane.class, in),
-                        Incarnation.read(in),
-                        in.number());
-            case 33 -> new Introduction(Incarnation.read(in));
-            case 34 -> new Challenge(in.number(), in.flag());
+            case 0 -> Records.read(Hello.class, in);
             case 1 -> new Refused(in.text());
-            case 2 -> new Ping();
+            case 2 -> Records.read(Occasional.class, in);
             case 30 -> new Echo(in.flag());
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
-            case 3 -> Records.read(ForNode.class, in);
             case Tags.LINK_PACKET -> LinkPacket.read(in);
             case Tags.NOTICE ->
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
             case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());
-            case 45 -> new Testified(in.count(), Testament.read(in));
-            case 46 -> new Witnessed(in.count(), in.amount());
-            case 47 -> new AskTestament(in.count(), in.count(), in.count());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
             case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());
@@ -382,10 +351,6 @@ public sealed interface PeerMessage {
                 new Entrusted(
                         in.count(),
                         in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
-            case 6 -> new Lossy();
-            case 20 -> new Enlist(in.count());
-            case 21 -> new Enlisted();
-            case 22 -> new Funnel(in.count(), in.count());
             case Tags.RELAYED ->
                 new Relayed(in.count(), in.count(), in.flag(), in.flag() ? Lane.COPIES : Lane.LINKS, in.bytes());
             default -> throw Decoder.unknown("message between nodes", tag);

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Encodes the messages that no call waits for, going by their types. A record is its components in order, and one of a sealed
+ * Encodes operators' and other rare messages, going by their types. A record is its components in order, and one of a sealed
  * interface's records comes after its name. None may contain its own type, no {@code int} may be negative, and only a
  * {@link Census} may be null.
  *
@@ -48,6 +48,7 @@ public final class Records {
             given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
             given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
             given(Progress.class, Progress::write, Progress::read),
+            given(Testament.class, Testament::write, Testament::read),
             given(Culprit.class, Culprit::write, Culprit::read),
             given(Backlog.class, Backlog::write, Backlog::read));
 

@@ -51,7 +51,7 @@ class RecordsTest {
     private int count;
 
     @ParameterizedTest
-    @ValueSource(classes = {AdminRequest.class, AdminReply.class, PeerMessage.ForNode.class})
+    @ValueSource(classes = {AdminRequest.class, AdminReply.class, PeerMessage.Occasional.class})
     <T> void everyKindOfMessageIsReadAsItWasWritten(Class<T> type) throws ReflectiveOperationException {
         assertThat(samplesOf(type)).hasSizeGreaterThan(10).allSatisfy(message -> {
             Encoder written = Records.write(type, type.cast(message), new Encoder());
