@@ -24,6 +24,12 @@ public final class Hashes {
         return (int) mix(hash ^ tail);
     }
 
+    /** No two names have the same. Kernels must agree on it, so it is part of their protocol. */
+    public static long ofName(long name) {
+        long hash = name * MIXER;
+        return (hash ^ hash >>> 32) * MIXER;
+    }
+
     private static long mix(long value) {
         long product = (value ^ value >>> 32) * MIXER;
         return product ^ product >>> 32;

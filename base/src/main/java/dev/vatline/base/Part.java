@@ -30,10 +30,6 @@ public record Part(int wholeBytes, byte[] bytes) {
         throw new IndexOutOfBoundsException(index);
     }
 
-    public boolean isWhole() {
-        return bytes.length == wholeBytes;
-    }
-
     public void write(Encoder out) {
         out.number(wholeBytes).bytes(bytes);
     }

@@ -47,17 +47,11 @@ public sealed interface Outcome {
         }
     }
 
-    /** What became of a failed call. */
+    /** What became of a failed call. Stored by position. */
     enum Certainty {
-        NOT_RUN(0),
-        THREW(1),
-        UNKNOWN(2);
-
-        private final int code;
-
-        Certainty(int code) {
-            this.code = code;
-        }
+        NOT_RUN,
+        THREW,
+        UNKNOWN
     }
 
     /** The names that this outcome mentions. */
@@ -86,7 +80,7 @@ public sealed interface Outcome {
             case Reference(long name) -> out.tag(1).name(name);
             case Failure(Certainty certainty, String type, String message, String origin, String details) -> {
                 out.tag(details.isEmpty() ? 2 : 3)
-                        .number(certainty.code)
+                        .choice(certainty)
                         .text(type)
                         .text(message)
                         .text(origin);
@@ -103,8 +97,7 @@ public sealed interface Outcome {
             case 0 -> new Data(Value.read(in));
             case 1 -> new Reference(in.name());
             case 2, 3 ->
-                new Failure(
-                        Certainty.values()[in.below(3)], in.text(), in.text(), in.text(), tag == 2 ? "" : in.text());
+                new Failure(in.choice(Certainty.values()), in.text(), in.text(), in.text(), tag == 2 ? "" : in.text());
             default -> throw Decoder.unknown("outcome", tag);
         };
     }

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.examine;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Fact.Resting.Kind;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -24,44 +25,28 @@ public final class Frames {
     }
 
     public static Fact.Resting at(Space space, long owner, long index, Frame frame, Fact.Obstacle obstacle) {
-        Site site = new Site(space, owner, index, obstacle);
+        Site site = new Site(space, owner, index, frame.target(), obstacle);
         return switch (frame) {
             case Call call -> site.call(call);
             case MoveFrame.Detour detour -> at(space, owner, index, detour.frame(), obstacle);
             case MoveFrame.Queued queued -> at(space, owner, index, queued.frame(), obstacle);
             case MoveFrame.Told told ->
                 at(space, owner, index, new Frame.Resolved(told.vat(), told.ticket(), told.answer()), obstacle);
-            case MoveFrame _ ->
-                site.other(Fact.Resting.Kind.COUNT, Names.NONE, Names.NONE, Names.NONE, LongStream.empty());
-            case Frame.Count count ->
-                site.other(Fact.Resting.Kind.COUNT, count.target(), Names.NONE, Names.NONE, LongStream.empty());
-            case Frame.Watch watch ->
+            case Frame.Resolved(long holder, long ticket, Answer answer) ->
+                new Site(space, owner, index, holder, obstacle).other(Kind.ANSWER, ticket, Names.NONE, names(answer));
+            case MoveFrame _, Frame.Count _, Frame.Renew _ -> site.bare(Kind.COUNT);
+            case Frame.Watch watch -> site.other(Kind.WATCH, watch.watcher().ticket(), Names.NONE, LongStream.empty());
+            case Frame.Close close -> site.other(Kind.CLOSE, Names.NONE, close.ticket(), LongStream.empty());
+            case Frame.Unseen _ -> site.bare(Kind.CLOSE);
+            case Frame.Splice _ -> site.bare(Kind.SPLICE);
+            case Frame.Resolve(long resolver, Resolution resolution) ->
                 site.other(
-                        Fact.Resting.Kind.WATCH,
-                        watch.target(),
-                        watch.watcher().ticket(),
-                        Names.NONE,
-                        LongStream.empty());
-            case Frame.Resolved answer ->
-                site.other(
-                        Fact.Resting.Kind.ANSWER, answer.holder(), answer.ticket(), Names.NONE, names(answer.answer()));
-            case Frame.Close close ->
-                site.other(Fact.Resting.Kind.CLOSE, close.target(), Names.NONE, close.ticket(), LongStream.empty());
-            case Frame.Unseen unseen ->
-                site.other(Fact.Resting.Kind.CLOSE, unseen.target(), Names.NONE, Names.NONE, LongStream.empty());
-            case Frame.Splice splice ->
-                site.other(Fact.Resting.Kind.SPLICE, splice.target(), Names.NONE, Names.NONE, LongStream.empty());
-            case Frame.Resolve resolve ->
-                site.other(
-                        Fact.Resting.Kind.RESOLVE,
-                        resolve.target(),
+                        Kind.RESOLVE,
                         Names.NONE,
                         Names.NONE,
-                        LongStream.concat(LongStream.of(resolve.target()), names(resolve.resolution())));
-            case Frame.Renew(long target) ->
-                site.other(Fact.Resting.Kind.COUNT, target, Names.NONE, Names.NONE, LongStream.empty());
+                        LongStream.concat(LongStream.of(resolver), names(resolution)));
             case Frame.Credit _, Frame.Debit _, Frame.Debited _, Frame.Stranded _, Frame.Inquiry _, Frame.Retired _ ->
-                site.other(Fact.Resting.Kind.CREDIT, Names.NONE, Names.NONE, Names.NONE, LongStream.empty());
+                site.bare(Kind.CREDIT);
         };
     }
 
@@ -72,7 +57,7 @@ public final class Frames {
         };
     }
 
-    private record Site(Space space, long owner, long index, Fact.Obstacle obstacle) {
+    private record Site(Space space, long owner, long index, long target, Fact.Obstacle obstacle) {
         Fact.Resting call(Call call) {
             List<Parcel> parcels = call.steps().toList();
             Watcher watcher = call.reply().watcher();
@@ -80,8 +65,8 @@ public final class Frames {
                     space,
                     owner,
                     index,
-                    Fact.Resting.Kind.CALL,
-                    call.target(),
+                    Kind.CALL,
+                    target,
                     call.reply().place(),
                     watcher == null ? Names.NONE : watcher.ticket(),
                     call.tag() == null ? Names.NONE : call.tag().ticket(),
@@ -97,7 +82,11 @@ public final class Frames {
                     obstacle);
         }
 
-        Fact.Resting other(Fact.Resting.Kind kind, long target, long ticket, long seam, LongStream references) {
+        Fact.Resting bare(Kind kind) {
+            return other(kind, Names.NONE, Names.NONE, LongStream.empty());
+        }
+
+        Fact.Resting other(Kind kind, long ticket, long seam, LongStream references) {
             return new Fact.Resting(
                     space,
                     owner,

@@ -104,6 +104,21 @@ public sealed interface Frame
     /** Answers an {@link Inquiry}: nobody holds these promises unresolved, or ever will. */
     record Retired(long holder, long promise, long[] promises) implements Frame {}
 
+    /** The object, promise or resolver that it is for, or {@link Names#NONE}. */
+    default long target() {
+        return Names.NONE;
+    }
+
+    /** The size of the values or the rows that it carries. */
+    default long sizeBytes() {
+        return switch (this) {
+            case Call call -> call.steps().sizeBytes();
+            case Resolved resolved -> resolved.answer.sizeBytes();
+            case Resolve(long _, Answer answer) -> answer.sizeBytes();
+            default -> 0;
+        };
+    }
+
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));

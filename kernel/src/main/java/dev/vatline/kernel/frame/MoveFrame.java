@@ -7,19 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The frames that only a vat's move causes. */
-public sealed interface MoveFrame extends Frame
-        permits MoveFrame.Detour,
-                MoveFrame.Relayed,
-                MoveFrame.Reached,
-                MoveFrame.Told,
-                MoveFrame.Undone,
-                MoveFrame.Forget,
-                MoveFrame.Observe,
-                MoveFrame.Signal,
-                MoveFrame.Copied,
-                MoveFrame.Queued,
-                MoveFrame.Answered,
-                MoveFrame.Cut {
+public sealed interface MoveFrame extends Frame {
     /** The one tag that all of these have as a {@link Frame}. */
     int TAG = 32;
 
@@ -30,7 +18,12 @@ public sealed interface MoveFrame extends Frame
      * @param position that of the frame at the kernel that relays it, which waits for {@link Reached}
      * @param isStranded whether it has been stranded on the way, and nothing has been done about that
      */
-    record Detour(long vat, long position, boolean isStranded, Frame frame) implements MoveFrame {}
+    record Detour(long vat, long position, boolean isStranded, Frame frame) implements MoveFrame {
+        @Override
+        public long target() {
+            return frame.target();
+        }
+    }
 
     /**
      * Never sent. It stands at the gate for a frame that has been relayed, so that its position has not passed.
@@ -116,34 +109,15 @@ public sealed interface MoveFrame extends Frame
     static long objectOf(Frame frame) {
         // Every frame comes this way, and most are of these two kinds.
         long target =
-                frame instanceof Call call ? call.target() : frame instanceof Resolved ? Names.NONE : targetOf(frame);
+                frame instanceof Call call ? call.target() : frame instanceof Resolved ? Names.NONE : frame.target();
         return Names.kind(target) == Names.Kind.OBJECT ? target : Names.NONE;
     }
 
-    private static long targetOf(Frame frame) {
-        return switch (inside(frame)) {
-            case Call call -> call.target();
-            case Count count -> count.target();
-            case Close close -> close.target();
-            case Splice splice -> splice.target();
-            case Renew renew -> renew.target();
-            default -> Names.NONE;
-        };
-    }
-
-    /** The size of the rows or the values that it carries. */
+    @Override
     default long sizeBytes() {
         return switch (this) {
-            case Detour(long _, long _, boolean _, Frame frame) ->
-                switch (frame) {
-                    case Call call -> call.steps().sizeBytes();
-                    case Resolved resolved -> resolved.answer().sizeBytes();
-                    case Resolve(long _, Answer answer) -> answer.sizeBytes();
-                    case MoveFrame move -> move.sizeBytes();
-                    default -> 0;
-                };
-            case Queued(byte[] _, Call call) -> call.steps().sizeBytes();
-            case Queued(byte[] _, Told told) -> told.sizeBytes();
+            case Detour detour -> detour.frame.sizeBytes();
+            case Queued queued -> queued.frame.sizeBytes();
             case Told told -> told.answer.sizeBytes();
             case Answered answered -> answered.answer.sizeBytes();
             case Copied copied ->

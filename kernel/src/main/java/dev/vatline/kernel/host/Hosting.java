@@ -25,9 +25,8 @@ import dev.vatline.kernel.session.Sessions;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.turn.Programs;
-import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.Failures;
@@ -71,6 +70,7 @@ public final class Hosting {
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         self = store.kernel();
+        Surroundings surroundings = programs.surroundings();
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, new LateFailureList());
@@ -101,17 +101,26 @@ public final class Hosting {
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
-        Sessions sessions = new Sessions(
-                store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases, this::tellHost);
+        Sessions sessions =
+                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases);
         requests = new Requests(
-                settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol, programs::isKernel);
+                settings.caps(),
+                vats,
+                effects,
+                sessions,
+                events,
+                openCalls,
+                rows,
+                keys,
+                protocol,
+                surroundings::isKernel);
         clients = new Clients(
                 store,
                 sessions,
                 events,
                 requests,
                 new Reports(store, settings.caps(), protocol.connections, sessions, events),
-                programs.hasDirectory());
+                surroundings.hasDirectory());
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
         turns.residents = new Residents(vats, heap, sessions, protocol.homes);
@@ -129,7 +138,8 @@ public final class Hosting {
                 vats,
                 turns,
                 moves,
-                new Leaving(store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol, programs::isRetiring),
+                new Leaving(
+                        store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol, surroundings::isRetiring),
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
                 protocol.router,
                 vatRows.pageBytes);
@@ -145,16 +155,8 @@ public final class Hosting {
     public void audit(List<String> entry) {
         Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry);
         if (request != null) {
-            tellHost(request);
+            vats.tellHost(request);
         }
-    }
-
-    private void tellHost(Value message) {
-        protocol.links
-                .post(self, Fence.NONE, true)
-                .fill(Continuation.toRetry(Names.host(self), message, null, true)
-                        .asCall());
-        protocol.router.endStep();
     }
 
     private void openSession(Act.OpenSession open) {

@@ -63,7 +63,7 @@ public final class Moving {
         boolean isMovable = vats.isOpen(vat) && !Names.isSystemVat(vat) && !vats.edit(vat).isSession;
         Value request = isMovable && !moves.leaving.has(vat) ? turns.requestToMove(vats.edit(vat), kernel) : null;
         if (request != null) {
-            vats.tellHost(self, request);
+            vats.tellHost(request);
         }
         return request != null;
     }

@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -181,14 +182,7 @@ public final class Exports {
     }
 
     public static boolean mentions(@Nullable Value value, long name) {
-        if (value != null) {
-            for (long each : value.references()) {
-                if (each == name) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return value != null && Via.contains(value.references(), name);
     }
 
     /** The vat of the object that a frame is for, or {@link Names#NONE} if neither the frame nor this kernel knows it. */

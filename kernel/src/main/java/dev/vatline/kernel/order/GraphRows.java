@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.stream.Position;
 import java.util.List;
 
 /** Counts and c-lists, for a search for cycles. */
@@ -28,7 +27,7 @@ public final class GraphRows {
         if (outcome.length == 0 && (Names.kind(handle.name) != Names.Kind.OBJECT || Names.isHost(handle.name))) {
             return List.of();
         }
-        long weight = handle.weight + (handle.refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT);
+        long weight = handle.wholeWeight();
         return List.of(new GraphFact.Held(holder, handle.name, weight, entry.mentions, outcome));
     }
 }

@@ -50,6 +50,11 @@ public final class Handle {
         return new Handle(onward.promise(), onward.home(), Fence.of(onward.hold()), 1);
     }
 
+    /** Its weight, with the refill that it has asked for. */
+    long wholeWeight() {
+        return weight + (refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT);
+    }
+
     /** What the next frame, and whoever is given this reference, must follow. */
     long[] fence() {
         return Fence.with(others, latest);

@@ -138,7 +138,7 @@ public final class Handles {
                 steer(handle);
             }
             handle.fenceAt(emit(handle, Order.FENCED, new Frame.Renew(handle.name)));
-            handle.weight += handle.refill == Position.NONE ? 0 : REFILL_WEIGHT;
+            handle.weight = handle.wholeWeight();
             handle.refill = Position.NONE;
         }
     }
@@ -232,7 +232,7 @@ public final class Handles {
         if (!abandonments.isEmpty()) {
             steer(handle);
         }
-        long weight = handle.weight + (handle.refill == Position.NONE ? 0 : REFILL_WEIGHT);
+        long weight = handle.wholeWeight();
         handle.weight = 0;
         handle.refill = Position.NONE;
         return emit(handle, Order.LAZY, new Frame.Count(handle.name, -weight));

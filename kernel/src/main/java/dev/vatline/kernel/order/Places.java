@@ -81,7 +81,7 @@ public final class Places {
     }
 
     void hold(long promise, Place place, Frame frame) {
-        place.heldBytes += sizeBytes(frame);
+        place.heldBytes += frame.sizeBytes();
         held.push(promise, place.held, frame);
     }
 
@@ -92,7 +92,7 @@ public final class Places {
 
     Frame takeHeld(long promise, Place place) {
         Frame frame = held.pop(promise, place.held);
-        place.heldBytes -= sizeBytes(frame);
+        place.heldBytes -= frame.sizeBytes();
         return frame;
     }
 
@@ -274,9 +274,5 @@ public final class Places {
                 handles.drop(next);
             }
         }
-    }
-
-    private static long sizeBytes(Frame frame) {
-        return frame instanceof Call call ? call.steps().sizeBytes() : 0;
     }
 }

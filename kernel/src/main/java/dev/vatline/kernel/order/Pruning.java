@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Hashes;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
@@ -89,8 +90,8 @@ final class Pruning {
         boolean hasLostAny = false;
         for (int index = via.length - 1; index >= 0; index--) {
             long name = via[index];
-            boolean isLowest = Names.isPromise(name) && hashOf(name) <= lowestHash;
-            lowestHash = isLowest ? hashOf(name) : lowestHash;
+            boolean isLowest = Names.isPromise(name) && Hashes.ofName(name) <= lowestHash;
+            lowestHash = isLowest ? Hashes.ofName(name) : lowestHash;
             if (index >= KEPT_NAMES
                     && !isLowest
                     && Via.hasHome(via, index)
@@ -131,7 +132,7 @@ final class Pruning {
         for (long name : via) {
             own += name == here ? 1 : 0;
         }
-        return Math.floorMod(hashOf(passed) >> 16, Math.ceilDiv(own, LOOKS_PER_PLACE)) == 0;
+        return Math.floorMod(Hashes.ofName(passed) >> 16, Math.ceilDiv(own, LOOKS_PER_PLACE)) == 0;
     }
 
     private long[] withoutRetired(long[] via) {
@@ -195,12 +196,6 @@ final class Pruning {
         }
         // Word of a stranded frame can come before word of the loss.
         return (abandonments.isEmpty() || abandonments.losses() > 0) && place.isOnlyForwardedTo(abandonments.losses());
-    }
-
-    /** No two names have the same. */
-    private static long hashOf(long name) {
-        long hash = name * 0x9E3779B97F4A7C15L;
-        return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
     }
 
     private boolean lacksPlace(long promise) {

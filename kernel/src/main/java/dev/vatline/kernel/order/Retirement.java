@@ -203,7 +203,6 @@ public final class Retirement {
         clists.remove(holder, entry);
     }
 
-    /** @param target of the frame, or {@link Names#NONE} if every earlier frame on its link must have passed too */
     private boolean waitsFor(int peer, long target, long sequence, long holder, Entry entry) {
         if (hasUnpassedFramesElsewhere(holder, entry)) {
             kept.put(holder, entry.handle.name, true);

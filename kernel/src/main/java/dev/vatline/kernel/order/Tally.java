@@ -9,7 +9,6 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.stream.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -168,7 +167,7 @@ public sealed class Tally permits Survey {
     }
 
     void count(Handle handle) {
-        hold(handle.name, handle.weight + (handle.refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT));
+        hold(handle.name, handle.wholeWeight());
     }
 
     private boolean mayBeLost(long name) {

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
@@ -42,7 +41,6 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
-    private final Consumer<Value> tellHost;
     private final Aliases aliases;
 
     private final Table<Session> sessions;
@@ -59,9 +57,7 @@ public final class Sessions {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
-            Aliases aliases,
-            Consumer<Value> tellHost) {
-        this.tellHost = tellHost;
+            Aliases aliases) {
         this.aliases = aliases;
         this.store = store;
         this.settings = settings;
@@ -320,7 +316,7 @@ public final class Sessions {
         Value whenEnded = rows.whenEnded(session);
         vats.end(session.id);
         if (whenEnded != null) {
-            tellHost.accept(whenEnded);
+            vats.tellHost(whenEnded);
         }
     }
 

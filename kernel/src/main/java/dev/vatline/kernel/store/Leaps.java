@@ -3,7 +3,6 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -45,7 +44,22 @@ public final class Leaps {
 
     /** Notes that the kernel has got to its present time from this one at a stroke. */
     public void addFrom(long fromMillis) {
-        add(new Leap(fromMillis, store.timeMillis()));
+        if (fromMillis >= store.timeMillis()) {
+            return;
+        }
+        isSaved = false;
+        Leap added = new Leap(fromMillis, store.timeMillis());
+        while (!leaps.isEmpty() && leaps.getLast().toMillis >= added.fromMillis) {
+            Leap last = leaps.removeLast();
+            added = new Leap(Math.min(last.fromMillis, added.fromMillis), Math.max(last.toMillis, added.toMillis));
+        }
+        leaps.add(added);
+        if (leaps.size() > MOST_LEAPS) {
+            // To take a leap for a later one can only lengthen a life.
+            Leap oldest = leaps.removeFirst();
+            Leap next = leaps.getFirst();
+            leaps.set(0, new Leap(next.fromMillis - oldest.millisAfter(0), next.toMillis));
+        }
     }
 
     /** How much is left of a life that began at {@code sinceMillis}. It is not positive if that is over. */
@@ -62,27 +76,6 @@ public final class Leaps {
         if (!isSaved && store.hasChanges()) {
             isSaved = true;
             store.rowsToChange().put(KEY, new Encoder().list(leaps, Leap::write).finish());
-        }
-    }
-
-    private void add(Leap added) {
-        if (added.toMillis <= added.fromMillis) {
-            return;
-        }
-        isSaved = false;
-        leaps.add(added);
-        leaps.sort(Comparator.comparingLong(Leap::fromMillis));
-        for (int i = leaps.size() - 1; i > 0; i--) {
-            while (i < leaps.size() && leaps.get(i).fromMillis <= leaps.get(i - 1).toMillis) {
-                Leap earlier = leaps.get(i - 1);
-                leaps.set(i - 1, new Leap(earlier.fromMillis, Math.max(earlier.toMillis, leaps.remove(i).toMillis)));
-            }
-        }
-        if (leaps.size() > MOST_LEAPS) {
-            // To take a leap for a later one can only lengthen a life.
-            Leap oldest = leaps.removeFirst();
-            Leap next = leaps.getFirst();
-            leaps.set(0, new Leap(next.fromMillis - oldest.millisAfter(0), next.toMillis));
         }
     }
 }

@@ -174,10 +174,7 @@ public final class Store {
 
     /** How many rows a table has. */
     public long size(Space space) {
-        return tables.stream()
-                .filter(table -> table.space() == space)
-                .mapToLong(Table::size)
-                .sum();
+        return tableOf(space).size();
     }
 
     public Table<?> tableOf(Space space) {

@@ -57,10 +57,6 @@ final class ArrivedChunks {
         }
     }
 
-    void removeAll(int peer) {
-        removeAfter(peer, 0);
-    }
-
     void removeAfter(int peer, long sequence) {
         SortedMap<Long, ArrivedParts> ofPeer =
                 bundles.subMap(Position.of(peer, sequence), false, Position.last(peer), false);

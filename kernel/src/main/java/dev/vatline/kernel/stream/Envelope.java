@@ -3,8 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.flow.Costs;
-import dev.vatline.kernel.frame.Answer;
-import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import java.util.ArrayList;
@@ -59,15 +57,7 @@ public final class Envelope {
 
     /** About what it will take of a grant, before it is encoded. */
     long roughCost() {
-        return Costs.FRAME_BYTES
-                + switch (frame()) {
-                    case Call call -> call.steps().sizeBytes();
-
-                    case Frame.Resolved resolved -> resolved.answer().sizeBytes();
-                    case Frame.Resolve(long _, Answer answer) -> answer.sizeBytes();
-                    case MoveFrame move -> move.sizeBytes();
-                    default -> 0L;
-                };
+        return Costs.FRAME_BYTES + frame().sizeBytes();
     }
 
     public Frame frame() {

@@ -328,7 +328,7 @@ public final class Gate {
             }
             stuck.add(
                     Position.sequence(key.major()),
-                    isRelayed ? frame.relayedObject : StuckFrames.targetOf(frame.envelope.frame()));
+                    isRelayed ? frame.relayedObject : frame.envelope.frame().target());
         }
         return keys.size() < STUCK_FRAMES_AT_ONCE
                 ? last

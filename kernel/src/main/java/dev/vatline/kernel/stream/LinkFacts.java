@@ -22,7 +22,7 @@ public final class LinkFacts {
             }
             case ARRIVALS -> List.of(new Fact.Incoming(peer, links.received(peer)));
             case OUTBOXES ->
-                links.open(peer, Bundle.read(in)).stream()
+                Bundle.read(in).open(self, peer).stream()
                         .map(envelope ->
                                 Frames.at(space, peer, Position.sequence(envelope.position()), envelope.frame()))
                         .toList();

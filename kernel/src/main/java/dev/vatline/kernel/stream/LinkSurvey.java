@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** What the links and gates of a consistent cut of the surviving kernels hold. */
 public final class LinkSurvey {
     /** What a seam has had. */
-    public record SeamState(int kernel, boolean isClosed, boolean expectsSplice, boolean hasSpliced) {}
+    public record SeamState(int kernel, boolean isClosed, boolean hasSpliced) {}
 
     /** For each kernel, the abandoned ones, and whether it has given up on their lost frames. */
     private final Map<Integer, Map<Integer, Boolean>> abandoned = new TreeMap<>();
@@ -44,7 +44,7 @@ public final class LinkSurvey {
                 rows, (_, in) -> parked.add(Gate.Parked.read(kernel, in).envelope()));
         Space.SEAMS.forEach(rows, (key, in) -> {
             Seams.Seam seam = Seams.Seam.read(in);
-            seams.put(key.major(), new SeamState(kernel, seam.isClosed, seam.expectsSplice, seam.hasSpliced));
+            seams.put(key.major(), new SeamState(kernel, seam.isClosed, seam.hasSpliced));
         });
 
         Space.OUTBOXES.forEach(rows, (key, in) -> {

@@ -168,12 +168,6 @@ public final class Links {
         if (abandonments.has(peer)) {
             return false;
         }
-        close(peer);
-        abandonments.put(peer, false);
-        return true;
-    }
-
-    private void close(int peer) {
         Link link = link(peer);
         link.seal(encoder, nowMillis);
         link.abandon();
@@ -181,9 +175,11 @@ public final class Links {
         waiting.remove(link);
         touched.remove(link);
         backlogged.remove(link);
-        arrivedChunks.removeAll(peer);
+        arrivedChunks.removeAfter(peer, 0);
         abandonments.releaseReport(peer, Long.MAX_VALUE);
         agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
+        abandonments.put(peer, false);
+        return true;
     }
 
     /** Does one step of an agenda's task. Returns frames that an abandoned kernel may or may not have had. */
@@ -253,7 +249,7 @@ public final class Links {
             return true;
         }
         StuckFrames stuck = stuckAt(receiver);
-        return stuck != null && target != Names.NONE && stuck.hasPassed(target, sequence);
+        return stuck != null && stuck.hasPassed(target, sequence);
     }
 
     private @Nullable StuckFrames stuckAt(int receiver) {
@@ -414,10 +410,6 @@ public final class Links {
 
     long received(int sender) {
         return gate.received(sender);
-    }
-
-    List<Envelope> open(int receiver, Bundle bundle) {
-        return bundle.open(self, receiver);
     }
 
     /** How long frames to a kernel have waited with no acknowledgment of any. */

@@ -3,9 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.frame.Frame;
-import dev.vatline.kernel.frame.MoveFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -103,19 +100,5 @@ final class StuckFrames {
     private Stretch readStretch(Decoder in) {
         long first = passed + in.amount();
         return new Stretch(first, first + in.amount());
-    }
-
-    static long targetOf(Frame frame) {
-        return switch (MoveFrame.inside(frame)) {
-            case Call call -> call.target();
-            case Frame.Count count -> count.target();
-            case Frame.Watch watch -> watch.target();
-            case Frame.Close close -> close.target();
-            case Frame.Splice splice -> splice.target();
-            case Frame.Resolve resolve -> resolve.target();
-            case Frame.Unseen unseen -> unseen.target();
-            case Frame.Renew renew -> renew.target();
-            default -> Names.NONE;
-        };
     }
 }

@@ -2,6 +2,7 @@ package dev.vatline.kernel.stream;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Hashes;
 import dev.vatline.base.MalformedException;
 
 /** A Bloom filter of names. With 10,000 in it, it takes one other name in a hundred for one of them. */
@@ -49,10 +50,7 @@ final class TargetFilter {
         return new TargetFilter(bits);
     }
 
-    /** Two kernels must agree on this, so it is part of the protocol. */
     private static int indexOf(long name, int probe) {
-        long hash = name * 0x9E3779B97F4A7C15L;
-        hash = (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
-        return (int) (hash >>> (Long.SIZE - (probe + 1) * INDEX_BITS)) & ((1 << INDEX_BITS) - 1);
+        return (int) (Hashes.ofName(name) >>> (Long.SIZE - (probe + 1) * INDEX_BITS)) & ((1 << INDEX_BITS) - 1);
     }
 }

@@ -23,7 +23,7 @@ public interface Delivery {
     /** Which program the vat runs, as {@link Act.MakeVat} named it. */
     String program();
 
-    /** The {@linkplain Programs#versionOf version} that the vat had in the kernel that it has just come from, or empty. */
+    /** The {@linkplain Surroundings#versionOf version} that the vat had in the kernel that it has just come from, or empty. */
     default String earlierVersion() {
         return "";
     }

@@ -79,7 +79,9 @@ public final class Heap {
     }
 
     public List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
-        return scan(key(owner, from), key(owner, to), limit, descending);
+        return store.rows().scan(key(owner, from), key(owner, to), limit, descending).stream()
+                .map(row -> savedRow(row.key(), row.value()))
+                .toList();
     }
 
     /** As {@link Delivery#rows}. The store counts bytes in its own way, so it may leave out a few values that are needed. */
@@ -181,12 +183,6 @@ public final class Heap {
         }
         recent.put(whole, bytes);
         return Decoder.whole(bytes, Value::read);
-    }
-
-    private List<Delivery.SavedRow> scan(byte[] from, byte[] to, int limit, boolean descending) {
-        return store.rows().scan(from, to, limit, descending).stream()
-                .map(row -> savedRow(row.key(), row.value()))
-                .toList();
     }
 
     private static Delivery.SavedRow savedRow(byte[] key, byte[] value) {

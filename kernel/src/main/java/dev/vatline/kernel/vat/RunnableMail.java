@@ -57,9 +57,4 @@ final class RunnableMail {
         Count count = counts.isEmpty() ? null : counts.remove(vat);
         work -= count == null ? 0 : count.work;
     }
-
-    void clear() {
-        counts.clear();
-        work = 0;
-    }
 }

@@ -15,6 +15,7 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -33,6 +34,7 @@ public final class Turns {
     private final Store store;
     private final Caps caps;
     private final Programs programs;
+    private final Surroundings surroundings;
     private final Heap heap;
     private final Effects effects;
     private final HeldTurns heldTurns;
@@ -67,6 +69,7 @@ public final class Turns {
         this.store = store;
         this.caps = caps;
         this.programs = programs;
+        surroundings = programs.surroundings();
         this.heap = heap;
         this.effects = effects;
         this.heldTurns = heldTurns;
@@ -76,7 +79,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
-        idPrefix = programs.newSecret();
+        idPrefix = surroundings.newSecret();
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
@@ -85,11 +88,11 @@ public final class Turns {
         if (!protocol.homes.versionOf(vat.id).isEmpty()) {
             reviewVersion(vat);
         }
-        return !runsAProgram(vat) || programs.isReady(outsideTurn(vat));
+        return !runsAProgram(vat) || surroundings.isReady(outsideTurn(vat));
     }
 
     private void reviewVersion(Vat vat) {
-        if (programs.isBehind(outsideTurn(vat))) {
+        if (surroundings.isBehind(outsideTurn(vat))) {
             protocol.homes.noteAhead(vat.id);
         } else {
             protocol.homes.forgetVersion(vat.id);
@@ -97,7 +100,7 @@ public final class Turns {
     }
 
     public String versionOf(Vat vat) {
-        return runsAProgram(vat) ? programs.versionOf(outsideTurn(vat)) : "";
+        return runsAProgram(vat) ? surroundings.versionOf(outsideTurn(vat)) : "";
     }
 
     private static boolean runsAProgram(Vat vat) {
@@ -106,11 +109,11 @@ public final class Turns {
 
     @Nullable
     public Value requestToMove(Vat vat, int kernel) {
-        return programs.requestToMove(outsideTurn(vat), kernel);
+        return surroundings.requestToMove(outsideTurn(vat), kernel);
     }
 
     public @Nullable Value requestToAudit(Vat systemVat, List<String> entry) {
-        return programs.requestToAudit(outsideTurn(systemVat), entry);
+        return surroundings.requestToAudit(outsideTurn(systemVat), entry);
     }
 
     /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
@@ -494,7 +497,7 @@ public final class Turns {
         /** A host gives its timers to nobody. */
         private @Nullable TimerSeal timerSeal() {
             if (vat.timerSeal == null && !Names.isHost(object())) {
-                long secret = programs.newSecret();
+                long secret = surroundings.newSecret();
                 vat.timerSeal = secret == 0 ? null : new TimerSeal(secret, timeMillis());
             }
             return vat.timerSeal;

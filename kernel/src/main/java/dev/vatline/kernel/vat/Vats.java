@@ -199,8 +199,8 @@ public final class Vats implements Mailboxes {
     }
 
     /** Sends a kernel's own message to its host. Nobody hears the answer. */
-    public void tellHost(int kernel, Value message) {
-        Continuation call = Continuation.toRetry(Names.host(kernel), message, null, true);
-        post(Names.systemVat(kernel), new Mail.Delivery(call.asCall()));
+    public void tellHost(Value message) {
+        Continuation call = Continuation.toRetry(Names.host(store.kernel()), message, null, true);
+        post(Names.systemVat(store.kernel()), new Mail.Delivery(call.asCall()));
     }
 }

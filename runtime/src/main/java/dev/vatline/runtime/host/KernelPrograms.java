@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
@@ -32,7 +33,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
-public final class KernelPrograms implements Programs {
+public final class KernelPrograms implements Programs, Surroundings {
     /** A program as this kernel has it. */
     private record Installed(Installation installation, LoadedProgram current) {}
 
@@ -89,6 +90,11 @@ public final class KernelPrograms implements Programs {
             TurnScope scope = new TurnScope(delivery);
             return programOf(delivery).isEmpty() ? TurnRunner.parked(scope, why) : TurnRunner.unreadable(scope, why);
         }
+    }
+
+    @Override
+    public Surroundings surroundings() {
+        return this;
     }
 
     @Override

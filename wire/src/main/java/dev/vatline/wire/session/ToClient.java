@@ -30,23 +30,17 @@ public sealed interface ToClient {
     /** This incarnation is over. The kernel ignores the rest of the connection. */
     record Ended(Cause cause, String reason) implements ToClient {}
 
-    /** Why an incarnation is over. */
+    /** Why an incarnation is over. Sent by position. */
     enum Cause {
         /** It passed a cap. It has been told of every request that was saved, and the others never run. */
-        CUT(0),
-        LEFT(1),
-        EXPIRED(2),
-        TAKEN_OVER(3),
+        CUT,
+        LEFT,
+        EXPIRED,
+        TAKEN_OVER,
         /** The client has seen what the kernel has no record of. */
-        LOST_HISTORY(4),
+        LOST_HISTORY,
         /** The client broke this protocol. */
-        BREACH(5);
-
-        private final int code;
-
-        Cause(int code) {
-            this.code = code;
-        }
+        BREACH
     }
 
     /**
@@ -84,8 +78,7 @@ public sealed interface ToClient {
             case Attached(long savedRequest) -> out.tag(0).number(savedRequest);
             case Saved(long request) -> out.tag(1).number(request);
             case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
-            case Ended(Cause cause, String reason) ->
-                out.tag(3).number(cause.code).text(reason);
+            case Ended(Cause cause, String reason) -> out.tag(3).choice(cause).text(reason);
             case Displaced _ -> out.tag(4);
             case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
             case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
@@ -98,7 +91,7 @@ public sealed interface ToClient {
             case 0 -> new Attached(in.number());
             case 1 -> new Saved(in.number());
             case 2 -> new Numbered(in.number(), Event.read(in));
-            case 3 -> new Ended(Cause.values()[in.below(Cause.values().length)], in.text());
+            case 3 -> new Ended(in.choice(Cause.values()), in.text());
             case 4 -> new Displaced();
             case 5 -> new Allowed(in.amount());
             case 6 -> new Preview(in.number(), readPreviewed(in));

@@ -1,0 +1,69 @@
+package dev.vatline.kernel.turn;
+
+import dev.vatline.wire.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a kernel asks the code above it, apart from running turns. */
+public interface Surroundings {
+    /** For programs that have no versions and no directory. */
+    Surroundings NONE = new Surroundings() {};
+
+    /**
+     * Whether a vat's next turn could start at once. If not, its code is being loaded on another thread, and the kernel
+     * asks again later.
+     *
+     * @param vat has no object and no message
+     */
+    default boolean isReady(Delivery vat) {
+        return true;
+    }
+
+    /**
+     * The message that asks a host to move a vat for the sake of balance, or null if there is none.
+     *
+     * @param vat has no object and no message
+     */
+    default @Nullable Value requestToMove(Delivery vat, int kernel) {
+        return null;
+    }
+
+    /**
+     * Which version of its program runs a vat's turns here, or empty if there is only one.
+     *
+     * @param vat has no object and no message
+     */
+    default String versionOf(Delivery vat) {
+        return "";
+    }
+
+    /** Whether this kernel has yet to switch to a vat's {@linkplain Delivery#earlierVersion earlier version}. */
+    default boolean isBehind(Delivery vat) {
+        return false;
+    }
+
+    /** The message that has a host add to the audit log, or null if there is none. */
+    default @Nullable Value requestToAudit(Delivery host, List<String> entry) {
+        return null;
+    }
+
+    /** 64 bits that no caller can guess, to start ids and to seal a vat's timers. With zero those are not sealed. */
+    default long newSecret() {
+        return 0;
+    }
+
+    /** Whether a kernel is known to take no new vats. */
+    default boolean isRetiring(int kernel) {
+        return false;
+    }
+
+    /** Whether the cluster is known to have, or to have had, a kernel of this number. */
+    default boolean isKernel(int kernel) {
+        return true;
+    }
+
+    /** Whether the hosts open lasting sessions, so that each is in one kernel. If not, a client's first attach does. */
+    default boolean hasDirectory() {
+        return false;
+    }
+}
