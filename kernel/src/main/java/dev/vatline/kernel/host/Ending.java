@@ -14,33 +14,15 @@ import dev.vatline.kernel.vat.Vats;
 import java.util.Arrays;
 
 /** Takes an ended vat apart in small steps. Its objects stay as names, which reject calls, until nobody holds them. */
-final class Ending {
+record Ending(
+        Vats vats,
+        Heap heap,
+        Continuations continuations,
+        Pacing pacing,
+        Parking parking,
+        Sessions sessions,
+        Protocol protocol) {
     private static final int STEP_ROWS = 8;
-
-    private final Vats vats;
-    private final Heap heap;
-    private final Continuations continuations;
-    private final Pacing pacing;
-    private final Parking parking;
-    private final Sessions sessions;
-    private final Protocol protocol;
-
-    Ending(
-            Vats vats,
-            Heap heap,
-            Continuations continuations,
-            Pacing pacing,
-            Parking parking,
-            Sessions sessions,
-            Protocol protocol) {
-        this.vats = vats;
-        this.heap = heap;
-        this.continuations = continuations;
-        this.pacing = pacing;
-        this.parking = parking;
-        this.sessions = sessions;
-        this.protocol = protocol;
-    }
 
     /** Returns false once the vat is gone. */
     boolean step(Vat vat) {

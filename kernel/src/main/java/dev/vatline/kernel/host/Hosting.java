@@ -128,8 +128,9 @@ public final class Hosting {
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
         lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
-        scheduler =
-                new Scheduler(vats, heap, continuations, pacing, turns, heldTurns, parking, sessions, moves, protocol);
+        Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
+        scheduler = new Scheduler(
+                vats, heap, continuations, pacing, turns, heldTurns, parking, sessions, moves, ending, protocol);
 
         VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);
         RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, protocol);

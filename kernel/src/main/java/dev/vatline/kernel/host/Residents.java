@@ -15,19 +15,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** Lists a kernel's vats and lasting sessions for its host, which gives their names to a new directory shard. */
-final class Residents implements ResidentList {
-    private final Vats vats;
-    private final Heap heap;
-    private final Sessions sessions;
-    private final Homes homes;
-
-    Residents(Vats vats, Heap heap, Sessions sessions, Homes homes) {
-        this.vats = vats;
-        this.heap = heap;
-        this.sessions = sessions;
-        this.homes = homes;
-    }
-
+record Residents(Vats vats, Heap heap, Sessions sessions, Homes homes) implements ResidentList {
     /** It stops early once the states reach {@link Limits#PAGE_BYTES}. */
     @Override
     public List<Delivery.Resident> after(long id, int limit) {

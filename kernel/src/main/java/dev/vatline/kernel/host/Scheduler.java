@@ -24,47 +24,20 @@ import dev.vatline.wire.Outcome;
 import java.util.Objects;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
-public final class Scheduler {
-
+public record Scheduler(
+        Vats vats,
+        Heap heap,
+        Continuations continuations,
+        Pacing pacing,
+        Turns turns,
+        HeldTurns heldTurns,
+        Parking parking,
+        Sessions sessions,
+        MoveTables moves,
+        Ending ending,
+        Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
-
-    private final Vats vats;
-    private final Heap heap;
-    private final Continuations continuations;
-    private final Pacing pacing;
-    private final Turns turns;
-    private final HeldTurns heldTurns;
-    private final Parking parking;
-    private final Sessions sessions;
-    private final MoveTables moves;
-    private final Ending ending;
-    private final Protocol protocol;
-
-    Scheduler(
-            Vats vats,
-            Heap heap,
-            Continuations continuations,
-            Pacing pacing,
-            Turns turns,
-            HeldTurns heldTurns,
-            Parking parking,
-            Sessions sessions,
-            MoveTables moves,
-            Protocol protocol) {
-        this.moves = moves;
-
-        this.vats = vats;
-        this.heap = heap;
-        this.continuations = continuations;
-        this.pacing = pacing;
-        this.turns = turns;
-        this.heldTurns = heldTurns;
-        this.parking = parking;
-        this.sessions = sessions;
-        this.protocol = protocol;
-        ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
-    }
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
     public int run(long id, int budget, Slice slice) {

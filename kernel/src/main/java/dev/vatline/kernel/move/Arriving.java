@@ -24,32 +24,14 @@ import java.util.List;
 import java.util.Objects;
 
 /** The target's side of a move. The copy is in the usual tables from the start, so the cut has nothing to rearrange. */
-public final class Arriving {
-    private final Store store;
-    private final Vats vats;
-    private final MoveTables moves;
-    private final VatRows rows;
-    private final Continuations continuations;
-    private final ParkedTurns parkedTurns;
-    private final Protocol protocol;
-
-    public Arriving(
-            Store store,
-            Vats vats,
-            MoveTables moves,
-            VatRows rows,
-            Continuations continuations,
-            ParkedTurns parkedTurns,
-            Protocol protocol) {
-        this.store = store;
-        this.vats = vats;
-        this.moves = moves;
-        this.rows = rows;
-        this.continuations = continuations;
-        this.parkedTurns = parkedTurns;
-        this.protocol = protocol;
-    }
-
+public record Arriving(
+        Store store,
+        Vats vats,
+        MoveTables moves,
+        VatRows rows,
+        Continuations continuations,
+        ParkedTurns parkedTurns,
+        Protocol protocol) {
     /** An offer may be that of a move which was given up long ago. Its cancellation then follows it. */
     void offered(MoveFrame.Signal offer, boolean isClosed) {
         MoveIn move = new MoveIn(offer.vat(), offer.move(), offer.kernel());

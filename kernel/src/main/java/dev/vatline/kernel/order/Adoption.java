@@ -5,7 +5,6 @@ import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
@@ -13,23 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Merges references that have arrived into a c-list, which has one entry for each name however often it comes. */
-public final class Adoption {
-    private final int self;
-    private final Handles handles;
-    private final CLists clists;
-    private final Transit transit;
-    private final Shortening shortening;
-    private final Loops loops;
-
-    public Adoption(Store store, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops) {
-        this.self = store.kernel();
-        this.handles = handles;
-        this.clists = clists;
-        this.transit = transit;
-        this.shortening = shortening;
-        this.loops = loops;
-    }
-
+public record Adoption(int self, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops) {
     /** Adopts copies. Each leaves again at the end of the step, unless the holder has mentioned it by then. */
     public void adopt(long holder, List<Copy> arrived) {
         if (arrived.isEmpty()) {

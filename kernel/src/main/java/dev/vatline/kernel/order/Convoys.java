@@ -11,7 +11,7 @@ import dev.vatline.kernel.store.Store;
  * costs n²/2 frames. Past a length, a call still follows, but its result's place {@linkplain Place.Halt halts}. The
  * calls behind it stay there, and make the next convoy once the place is told its value.
  */
-final class Convoys {
+record Convoys(Store store, int mostMessages) {
     /** For a call whose way leads to a promise that is in no convoy. Nothing says that it will ever run. */
     static final int NONE = 0;
 
@@ -20,14 +20,6 @@ final class Convoys {
 
     private static final int FIRST_FORWARDS = 4;
     private static final int RING_FORWARDS = 64;
-
-    private final Store store;
-    private final int mostMessages;
-
-    Convoys(Store store, int mostMessages) {
-        this.store = store;
-        this.mostMessages = mostMessages;
-    }
 
     /** The length of the convoy that a call to {@code target} starts. */
     static int ledToward(Handle target) {

@@ -8,7 +8,6 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Gate;
-import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.function.UnaryOperator;
@@ -22,37 +21,15 @@ import java.util.function.UnaryOperator;
  * <p>Carol has moved from A to B. Ann's m1 and m2 come to A, and m2 follows m1. A relays m1, and at once relays m2 to follow
  * the relayed m1. Ann hears that they have passed only once B has told A, and she then learns that Carol is at B.
  */
-final class Detours {
-    private final int self;
-    private final Links links;
-    private final Gate gate;
-    private final Homes homes;
-    private final Exports exports;
-    private final Transit transit;
-    private final Retirement retirement;
-    private final Replies replies;
-    private final Relay relay;
-
-    Detours(int self, Gate gate, Protocol protocol, Relay relay) {
-        this.self = self;
-        this.links = protocol.links;
-        this.gate = gate;
-        this.homes = protocol.homes;
-        this.exports = protocol.exports;
-        this.transit = protocol.transit;
-        this.retirement = protocol.retirement;
-        this.replies = protocol.replies;
-        this.relay = relay;
-    }
-
+record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
     /** Relays a frame that the gate has let go. A call must have been given its tickets and its result's place. */
     void relay(Envelope envelope, Frame arrived, int next) {
         long position = envelope.position();
         long earlier = earlier(envelope);
-        long vat = exports.vatOf(envelope.frame());
-        if (links.isAbandoned(next)) {
+        long vat = protocol.exports.vatOf(envelope.frame());
+        if (protocol.links.isAbandoned(next)) {
             if (arrived instanceof Call call) {
-                replies.reject(call, Errors.abandoned(next));
+                protocol.replies.reject(call, Errors.abandoned(next));
             }
             // The vat may live on elsewhere, and then no later call must run in this one's
             // place.
@@ -61,7 +38,7 @@ final class Detours {
         }
 
         long object = MoveFrame.objectOf(envelope.frame());
-        long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
+        long[] after = Fence.union(gate.relayedFence(envelope), protocol.homes.fenceOf(vat));
         UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, false, inner);
 
         // A call may carry its own target, with its own position in that copy's fence.
@@ -69,12 +46,12 @@ final class Detours {
         Frame frame = arrived;
         if (envelope.isStranded() && frame instanceof Call call) {
             // What follows it must still follow what it did.
-            replies.reject(call, Errors.stranded());
+            protocol.replies.reject(call, Errors.stranded());
             frame = new Frame.Count(call.target(), 0);
         }
         long onward = frame instanceof Call call
-                ? relay.sendOn(call, next, after, carrier -> transit.move(call.steps(), carrier), detour)
-                : links.post(next, after, true).fill(detour.apply(frame));
+                ? relay.sendOn(call, next, after, carrier -> protocol.transit.move(call.steps(), carrier), detour)
+                : protocol.links.post(next, after, true).fill(detour.apply(frame));
         gate.holdRelayed(position, object, new MoveFrame.Relayed(next, onward, earlier));
     }
 
@@ -90,7 +67,7 @@ final class Detours {
 
     void reached(MoveFrame.Reached reached) {
         if (!reached.isStranded() && reached.object() != Names.NONE) {
-            homes.learn(reached.object(), reached.home());
+            protocol.homes.learn(reached.object(), reached.home());
         }
         if (reached.position() != Position.NONE) {
             finish(reached.position(), gate.endRelay(reached.position()).earlier(), reached);
@@ -109,16 +86,16 @@ final class Detours {
 
     /** Sends on an answer whose copies have been admitted here. Answers keep no order. */
     void relay(long vat, Mail.Told told) {
-        Envelope envelope = links.post(homes.kernelOf(vat), homes.fenceOf(vat), true);
-        Answer answer = transit.move(told.answer(), Carrier.of(envelope));
+        Envelope envelope = protocol.links.post(protocol.homes.kernelOf(vat), protocol.homes.fenceOf(vat), true);
+        Answer answer = protocol.transit.move(told.answer(), Carrier.of(envelope));
         envelope.fill(new MoveFrame.Told(vat, told.promise(), told.ticket(), answer));
     }
 
     /** Tells one maker of a name that is gone, and returns false if there was none. */
     boolean forgetOne() {
-        Long name = homes.takeGone();
+        Long name = protocol.homes.takeGone();
         if (name != null) {
-            links.post(Names.maker(name), Fence.NONE, false).fill(new MoveFrame.Forget(name));
+            protocol.links.post(Names.maker(name), Fence.NONE, false).fill(new MoveFrame.Forget(name));
         }
         return name != null;
     }
@@ -126,22 +103,22 @@ final class Detours {
     /** Passes word of a detour's end back to the sender of the frame at a position. */
     private void finish(long position, long earlier, MoveFrame.Reached end) {
         if (end.isStranded()) {
-            links.strand(position);
+            protocol.links.strand(position);
         }
         // A frame that was stranded here was relayed only to keep the order. Report it as stranded even if it passed
         // there.
-        boolean isStranded = links.isKnownStranded(self, position);
+        boolean isStranded = protocol.links.isKnownStranded(self, position);
         tell(position, new MoveFrame.Reached(earlier, end.object(), end.home(), isStranded));
         int sender = Position.sender(position);
-        links.reportPassed(sender);
+        protocol.links.reportPassed(sender);
         if (sender == self) {
-            retirement.notePassed(self);
+            protocol.retirement.notePassed(self);
         }
     }
 
     private void tell(long position, MoveFrame.Reached reached) {
         if (reached.position() != Position.NONE || reached.object() != Names.NONE) {
-            links.post(Position.sender(position), Fence.NONE, true).fill(reached);
+            protocol.links.post(Position.sender(position), Fence.NONE, true).fill(reached);
         }
     }
 

@@ -21,48 +21,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a place does with the calls, watches and closes that reach it. */
-public final class Forwarding {
-
-    private final Store store;
-    private final Agenda agenda;
-    private final Alarms alarms;
-    private final Links links;
-    private final Handles handles;
-    private final Transit transit;
-    private final Packing packing;
-    private final Places places;
-    private final Replies replies;
-    private final Relay relay;
-    private final UnseenResults unseen;
-    private final Pruning pruning;
-
-    Forwarding(
-            Store store,
-            Agenda agenda,
-            Alarms alarms,
-            Links links,
-            Handles handles,
-            Transit transit,
-            Packing packing,
-            Places places,
-            Replies replies,
-            Relay relay,
-            UnseenResults unseen,
-            Pruning pruning) {
-        this.pruning = pruning;
-        this.store = store;
-        this.agenda = agenda;
-        this.alarms = alarms;
-        this.links = links;
-        this.handles = handles;
-        this.transit = transit;
-        this.packing = packing;
-        this.places = places;
-        this.replies = replies;
-        this.relay = relay;
-        this.unseen = unseen;
-    }
-
+public record Forwarding(
+        Store store,
+        Agenda agenda,
+        Alarms alarms,
+        Links links,
+        Handles handles,
+        Transit transit,
+        Packing packing,
+        Places places,
+        Replies replies,
+        Relay relay,
+        UnseenResults unseen,
+        Pruning pruning) {
     /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
     public void drain(long promise, Slice slice) {
         Place place = places.edit(promise);

@@ -20,14 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Frees settled promises whose values mention each other and that nothing else mentions. Such a loop lies within one
  * c-list, so it is found there, by trial deletion. Only entries that were seen to be near a loop pay for that.
  */
-public final class Loops {
+public record Loops(CLists clists) {
     private record Visit(long promise, Iterator<Long> inside) {}
-
-    private final CLists clists;
-
-    public Loops(CLists clists) {
-        this.clists = clists;
-    }
 
     /** Marks what can be reached from promises that have just settled, if there is a loop in it. */
     void look(long holder, long[] promises) {

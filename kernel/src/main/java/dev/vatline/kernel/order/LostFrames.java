@@ -17,21 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the frames that cannot go on as they are: those for an abandoned kernel, and those that follow a lost frame. */
-public final class LostFrames {
-    private final Links links;
-    private final Abandonments abandonments;
-    private final Transit transit;
-    private final Places places;
-    private final Replies replies;
-
-    LostFrames(Links links, Abandonments abandonments, Transit transit, Places places, Replies replies) {
-        this.links = links;
-        this.abandonments = abandonments;
-        this.transit = transit;
-        this.places = places;
-        this.replies = replies;
-    }
-
+public record LostFrames(Links links, Abandonments abandonments, Transit transit, Places places, Replies replies) {
     /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {

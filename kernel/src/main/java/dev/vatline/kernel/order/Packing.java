@@ -19,23 +19,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Forks references out of a c-list. Each copy takes its handle's fence along, so the recipient follows the giver. */
-public final class Packing {
+public record Packing(Store store, Handles handles, CLists clists, Transit transit, UnseenResults unseen) {
     /** What a holder's outcome comes to, once a promise that it knows to have settled is replaced by its value. */
     record Known(Outcome outcome, long[] via) {}
-
-    private final Store store;
-    private final Handles handles;
-    private final CLists clists;
-    private final Transit transit;
-    private final UnseenResults unseen;
-
-    public Packing(Store store, Handles handles, CLists clists, Transit transit, UnseenResults unseen) {
-        this.store = store;
-        this.handles = handles;
-        this.clists = clists;
-        this.transit = transit;
-        this.unseen = unseen;
-    }
 
     Known follow(long holder, Outcome outcome) {
         if (!(outcome instanceof Outcome.Reference(long name))) {

@@ -68,7 +68,7 @@ public final class Protocol {
         pruning = new Pruning(store, links, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists);
-        adoption = new Adoption(store, handles, clists, transit, shortening, loops);
+        adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
         retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);

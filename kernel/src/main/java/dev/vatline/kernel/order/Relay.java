@@ -25,7 +25,15 @@ import org.jspecify.annotations.Nullable;
  * Sends a call whose result is to be an earlier call's result too. That is what forwarding does, and what a tail call
  * and the next step of a chain do. The watcher travels with the work, so the last kernel answers the caller directly.
  */
-public final class Relay {
+public record Relay(
+        Store store,
+        Links links,
+        Handles handles,
+        Tabs tabs,
+        Transit transit,
+        Places places,
+        Replies replies,
+        Convoys convoys) {
     /** After this many tail calls in a row, a place waits for the final value and pins no more forwarders. */
     static final int PINNED_TAIL_CALLS = 256;
 
@@ -49,36 +57,6 @@ public final class Relay {
                 Context context) {
             this(through, order, via, tag, lineage, steps, context, UnaryOperator.identity());
         }
-    }
-
-    private final Store store;
-
-    private final Links links;
-    private final Handles handles;
-    private final Tabs tabs;
-    private final Transit transit;
-    private final Places places;
-    private final Replies replies;
-    private final Convoys convoys;
-
-    Relay(
-            Store store,
-            Links links,
-            Handles handles,
-            Tabs tabs,
-            Transit transit,
-            Places places,
-            Replies replies,
-            Convoys convoys) {
-        this.links = links;
-        this.store = store;
-
-        this.handles = handles;
-        this.tabs = tabs;
-        this.transit = transit;
-        this.places = places;
-        this.replies = replies;
-        this.convoys = convoys;
     }
 
     /** Sends a call, and returns its position, or {@link Position#NONE} if it cannot be sent. */

@@ -19,38 +19,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a call's outcome to its place and to its watcher. */
-public final class Replies {
-    private final Store store;
-    private final Links links;
-    private final Handles handles;
-    private final CLists clists;
-    private final Tabs tabs;
-    private final Transit transit;
-    private final Packing packing;
-    private final Places places;
-    private final FailureList failures;
-
-    Replies(
-            Store store,
-            Links links,
-            Handles handles,
-            CLists clists,
-            Tabs tabs,
-            Transit transit,
-            Packing packing,
-            Places places,
-            FailureList failures) {
-        this.store = store;
-        this.links = links;
-        this.handles = handles;
-        this.clists = clists;
-        this.tabs = tabs;
-        this.transit = transit;
-        this.packing = packing;
-        this.places = places;
-        this.failures = failures;
-    }
-
+public record Replies(
+        Store store,
+        Links links,
+        Handles handles,
+        CLists clists,
+        Tabs tabs,
+        Transit transit,
+        Packing packing,
+        Places places,
+        FailureList failures) {
     /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
         if (reply.place() == Names.NONE) {

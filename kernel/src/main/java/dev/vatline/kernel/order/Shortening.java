@@ -10,32 +10,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a holder from a promise to its value, so that it takes the direct path without overtaking anything. */
-public final class Shortening {
-    private final Exports exports;
-    private final Handles handles;
-    private final CLists clists;
-    private final Transit transit;
-    private final Mailboxes mailboxes;
-    private final UnseenResults unseen;
-    private final Pruning pruning;
-
-    Shortening(
-            Exports exports,
-            Handles handles,
-            CLists clists,
-            Transit transit,
-            Mailboxes mailboxes,
-            UnseenResults unseen,
-            Pruning pruning) {
-        this.pruning = pruning;
-        this.exports = exports;
-        this.handles = handles;
-        this.clists = clists;
-        this.transit = transit;
-        this.mailboxes = mailboxes;
-        this.unseen = unseen;
-    }
-
+public record Shortening(
+        Exports exports,
+        Handles handles,
+        CLists clists,
+        Transit transit,
+        Mailboxes mailboxes,
+        UnseenResults unseen,
+        Pruning pruning) {
     /** Tells a vat of every promise that it holds and that a call to one of its objects has come through. */
     public void settleVia(long vat, Call call) {
         long[] via = call.via();

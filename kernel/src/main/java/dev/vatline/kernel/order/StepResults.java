@@ -10,19 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a loop of calls and steps from pinning places without end. A call returns a step's result, and the step returns a
  * call's result: each round is two more forwarders. As with tail calls, the last place then waits for the final value.
  */
-public final class StepResults {
-    private final int self;
-    private final Exports exports;
-    private final Places places;
-    private final CLists clists;
-
-    StepResults(int self, Exports exports, Places places, CLists clists) {
-        this.clists = clists;
-        this.self = self;
-        this.exports = exports;
-        this.places = places;
-    }
-
+public record StepResults(int self, Exports exports, Places places, CLists clists) {
     /** How many rounds have led to a step's result. If its vat has moved away from it, the resolver's entry says. */
     public int tailCalls(long vat, long resolver) {
         Place place = undecided(resolver);

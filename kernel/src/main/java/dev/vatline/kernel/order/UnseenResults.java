@@ -14,16 +14,8 @@ import dev.vatline.wire.Outcome;
  * call with it. If she looks, the count goes back and both are dropped. If she lets it go first, {@link Frame.Unseen}
  * goes ahead of the count, and the call is listed.
  */
-public final class UnseenResults {
+public record UnseenResults(Handles handles, FailureList failures) {
     private static final String PERHAPS_SEEN = " (its caller ended, and may have seen this)";
-
-    private final Handles handles;
-    private final FailureList failures;
-
-    UnseenResults(Handles handles, FailureList failures) {
-        this.handles = handles;
-        this.failures = failures;
-    }
 
     /** Notes that a promise which was made with a resolver is the result of a step or a request. */
     public void markResult(Entry entry) {

@@ -10,13 +10,7 @@ import java.nio.ByteBuffer;
  * Which of the objects that earlier incarnations published the present one has taken up. Calls on the others are passed over.
  * Once one is claimed, it has a row that says how far its calls have been given, until none of those is left.
  */
-public final class Claims {
-    private final Heap heap;
-
-    public Claims(Heap heap) {
-        this.heap = heap;
-    }
-
+public record Claims(Heap heap) {
     /** Starts again, at the end of an incarnation. */
     void reset(Session session, long[] published) {
         forgetProgress(session);

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a session remembers across its incarnations: published objects, and the rows of its {@link IdempotencyKeys}. */
-public final class SessionRows {
+public record SessionRows(Heap heap, Protocol protocol) {
     private static final byte LABEL = 1;
     static final byte ONCE = 2;
     static final byte REPEATED = 3;
@@ -23,14 +23,6 @@ public final class SessionRows {
     static final byte DETOUR = 6;
 
     private static final byte[] WHEN_ENDED = {7};
-
-    private final Heap heap;
-    private final Protocol protocol;
-
-    public SessionRows(Heap heap, Protocol protocol) {
-        this.protocol = protocol;
-        this.heap = heap;
-    }
 
     void publish(Session session, String label, long object) {
         heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));

@@ -6,11 +6,8 @@ import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Export;
-import dev.vatline.kernel.order.Exports;
-import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
-import dev.vatline.kernel.order.StepResults;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -22,44 +19,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the acts of one turn or request, once {@link Rules} has passed them. */
-public final class Effects {
+public record Effects(
+        Store store,
+        Vats vats,
+        Heap heap,
+        Continuations continuations,
+        ParkedTurns parkedTurns,
+        Consumer<Act.MoveVat> moveVat,
+        Consumer<Act.OpenSession> openSession,
+        Protocol protocol) {
     /** The promise that a step returns, and how many rounds have led to the step's own result. */
     private record Returned(long promise, int tailCalls) {
         static final Returned NOTHING = new Returned(Names.NONE, 0);
-    }
-
-    private final Store store;
-    private final Vats vats;
-    private final Heap heap;
-    private final Continuations continuations;
-    private final ParkedTurns parkedTurns;
-    private final Consumer<Act.MoveVat> moveVat;
-    private final Consumer<Act.OpenSession> openSession;
-    private final Exports exports;
-    private final Homes homes;
-    private final Sending sending;
-    private final StepResults stepResults;
-
-    public Effects(
-            Store store,
-            Vats vats,
-            Heap heap,
-            Continuations continuations,
-            ParkedTurns parkedTurns,
-            Consumer<Act.MoveVat> moveVat,
-            Consumer<Act.OpenSession> openSession,
-            Protocol protocol) {
-        this.moveVat = moveVat;
-        this.openSession = openSession;
-        this.store = store;
-        this.vats = vats;
-        this.heap = heap;
-        this.continuations = continuations;
-        this.parkedTurns = parkedTurns;
-        this.exports = protocol.exports;
-        this.homes = protocol.homes;
-        this.sending = protocol.sending;
-        this.stepResults = protocol.stepResults;
     }
 
     /**
@@ -75,19 +46,19 @@ public final class Effects {
     /** Applies the acts of a step, among which is the use of its result's resolver. */
     void applyDeciding(Actor actor, List<Act> acts, long resolver) {
         long result = promiseGivenTo(resolver, acts);
-        if (result != Names.NONE && stepResults.isDeep(resolver)) {
+        if (result != Names.NONE && protocol.stepResults.isDeep(resolver)) {
             List<Act> others = acts.stream()
                     .filter(act -> !(act instanceof Act.Resolve resolve && resolve.resolver() == resolver))
                     .toList();
             Outcome outcome = new Outcome.Reference(result);
             if (new Uses(others, outcome, true).isOnlyReturned(result)) {
-                apply(actor, others, outcome, stepResults.handOver(resolver));
+                apply(actor, others, outcome, protocol.stepResults.handOver(resolver));
                 return;
             }
         }
         Returned returned = result == Names.NONE
                 ? Returned.NOTHING
-                : new Returned(result, stepResults.tailCalls(actor.vat(), resolver));
+                : new Returned(result, protocol.stepResults.tailCalls(actor.vat(), resolver));
         apply(actor, acts, Outcome.Data.NOTHING, null, returned);
     }
 
@@ -109,9 +80,9 @@ public final class Effects {
                 case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _ -> messages.add(act);
                 case Act.MakeObject(long object) -> makeObject(actor, object);
                 case Act.MakePromise(long promise, long resolver) ->
-                    sending.makePromise(actor.vat(), promise, resolver);
+                    protocol.sending.makePromise(actor.vat(), promise, resolver);
                 case Act.MakeVat make -> makeVat(actor, make);
-                case Act.MoveVat move -> sending.makePlace(actor.vat(), move.promise(), actor.vat());
+                case Act.MoveVat move -> protocol.sending.makePlace(actor.vat(), move.promise(), actor.vat());
                 default -> {}
             }
         }
@@ -158,7 +129,7 @@ public final class Effects {
             if (i == lastSend) {
                 actor.beginLastSend();
             }
-            sending.send(actor, first.target(), chain, result);
+            protocol.sending.send(actor, first.target(), chain, result);
         }
         return hasTailCall;
     }
@@ -166,9 +137,9 @@ public final class Effects {
     private void applyBetweenSends(Actor actor, Act act, MadeNames made) {
         switch (act) {
             case Act.Resolve(long resolver, Outcome outcome) ->
-                sending.resolve(actor.vat(), resolver, outcome, made.isYounger(outcome, resolver));
-            case Act.AwaitRoom(long reference, long promise) -> sending.awaitRoom(actor, reference, promise);
-            case Act.Renew(long reference) -> sending.renew(actor.vat(), reference);
+                protocol.sending.resolve(actor.vat(), resolver, outcome, made.isYounger(outcome, resolver));
+            case Act.AwaitRoom(long reference, long promise) -> protocol.sending.awaitRoom(actor, reference, promise);
+            case Act.Renew(long reference) -> protocol.sending.renew(actor.vat(), reference);
             default -> throw new IllegalArgumentException(act + " has no place among sends");
         }
     }
@@ -190,7 +161,7 @@ public final class Effects {
     /** An idle vat must see that this kernel has switched, or it would run its version early if that were staged again. */
     private void installed(String program) {
         parkedTurns.retryAll(program);
-        for (long vat : homes.takeAhead()) {
+        for (long vat : protocol.homes.takeAhead()) {
             if (vats.isOpen(vat)) {
                 vats.wake(vats.edit(vat));
             }
@@ -202,7 +173,7 @@ public final class Effects {
             case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
             case Act.Put put -> {
                 heap.put(actor.vat(), put.object(), put.key(), put.row());
-                exports.noteRow(put.object(), put.row());
+                protocol.exports.noteRow(put.object(), put.row());
             }
             case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
             case Act.Cancel(long id) -> {
@@ -214,9 +185,9 @@ public final class Effects {
             case Act.RetryParked(String program) -> installed(program);
             case Act.OpenSession open -> openSession.accept(open);
             case Act.MoveVat move -> moveVat.accept(move);
-            case Act.Locate(long object) -> sending.locate(actor.vat(), object);
+            case Act.Locate(long object) -> protocol.sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {
-                Export export = exports.find(object);
+                Export export = protocol.exports.find(object);
                 if (export != null && export.vat() != actor.vat()) {
                     vats.end(export.vat());
                 }
@@ -227,7 +198,7 @@ public final class Effects {
     }
 
     private void makeObject(Actor actor, long object) {
-        sending.makeObject(actor.vat(), object, actor.vat());
+        protocol.sending.makeObject(actor.vat(), object, actor.vat());
         if (!actor.isClient()) {
             heap.save(actor.vat(), object, Value.EMPTY);
         }
@@ -235,7 +206,7 @@ public final class Effects {
 
     private void makeVat(Actor actor, Act.MakeVat make) {
         Vat vat = vats.add(new Vat(store.fresh(Names.Kind.RECORD), make.name(), make.program(), false));
-        sending.makeObject(actor.vat(), make.root(), vat.id);
+        protocol.sending.makeObject(actor.vat(), make.root(), vat.id);
         heap.save(vat.id, make.root(), new Value(make.state(), Value.EMPTY.references()));
     }
 }
