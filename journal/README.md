@@ -83,6 +83,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
 | [Saved collections](saved-collections.md) | A list of classes, and why views still need the JDK's private fields |
 | [Unreadable results](unreadable-results.md) | Parking a step alone, in place of guessing whose fault a value is |
+| [A smaller kernel](smaller-kernel.md) | What was written twice, and why paced and parked work keep separate queues |
 | [Parking](parking.md) | What waits behind a step with a bug, and the ways in which a failure went unseen |
 | [Ignored results](ignored-results.md) | How a failure reaches the operator when its caller never looks, and when it may be retried |
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |

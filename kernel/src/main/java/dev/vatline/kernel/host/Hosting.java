@@ -42,7 +42,6 @@ import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Act;
-import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.List;
 
@@ -73,7 +72,7 @@ public final class Hosting {
         Surroundings surroundings = programs.surroundings();
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
-        protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, new LateFailureList());
+        protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
         meters = new VatMeters(vats);
         heap = new Heap(store, settings, moves, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
@@ -163,22 +162,10 @@ public final class Hosting {
     private void openSession(Act.OpenSession open) {
         clients.open(open);
     }
+
     /** The protocol is made before the list, which needs it. */
-    private final class LateFailureList implements FailureList {
-        @Override
-        public void add(Outcome.Failure failure) {
-            failures.record(failure);
-        }
-
-        @Override
-        public boolean addUndoneCall(long promise) {
-            return failures.recordUndone(promise);
-        }
-
-        @Override
-        public void dropUndoneCall(long promise) {
-            failures.dropUndone(promise);
-        }
+    private FailureList failures() {
+        return failures;
     }
 
     private void receiveMove(MoveFrame frame) {

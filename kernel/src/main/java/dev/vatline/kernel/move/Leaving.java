@@ -304,14 +304,10 @@ public final class Leaving {
     }
 
     private void finish(MoveOut move, Step step) {
-        signal(move, step);
+        shipping.send(move, new MoveFrame.Signal(step, move.vat, move.id, store.kernel(), 0));
         moves.leaving.remove(move.vat);
         times.remove(move.vat);
         copiedMillis.remove(move.vat);
-    }
-
-    private void signal(MoveOut move, Step step) {
-        shipping.send(move, new MoveFrame.Signal(step, move.vat, move.id, store.kernel(), 0));
     }
 
     private Times times(MoveOut move) {

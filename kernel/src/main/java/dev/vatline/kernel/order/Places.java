@@ -20,6 +20,7 @@ import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class Places {
     private final CLists clists;
     private final Transit transit;
     private final Adoption adoption;
-    private final FailureList failures;
+    private final Supplier<FailureList> failures;
     private final Abandonments abandonments;
     private final Table<Place> places;
 
@@ -48,7 +49,7 @@ public final class Places {
             CLists clists,
             Transit transit,
             Adoption adoption,
-            FailureList failures,
+            Supplier<FailureList> failures,
             Abandonments abandonments) {
         this.store = store;
         this.agenda = agenda;
@@ -245,7 +246,7 @@ public final class Places {
             if (place.forwarder != null) {
                 handles.drop(place.forwarder);
             } else if (place.value instanceof Outcome.Failure) {
-                failures.dropUndoneCall(promise);
+                failures.get().dropUndoneCall(promise);
             } else if (place.value != null) {
                 clists.unmention(promise, place.value.references());
             }
@@ -261,7 +262,7 @@ public final class Places {
             case Answer answer -> {
                 transit.discard(answer.copies());
                 if (answer.outcome() instanceof Outcome.Failure failure) {
-                    failures.add(failure);
+                    failures.get().add(failure);
                 }
             }
             case Resolution.Onward onward -> {

@@ -11,6 +11,7 @@ import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Seams;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
@@ -49,7 +50,7 @@ public final class Protocol {
             Alarms alarms,
             Mailboxes mailboxes,
             Consumer<MoveFrame> moves,
-            FailureList failures) {
+            Supplier<FailureList> failures) {
         abandonments = new Abandonments(store);
         aliases = new Aliases(store, abandonments);
         homes = new Homes(store, mailboxes, abandonments, aliases);

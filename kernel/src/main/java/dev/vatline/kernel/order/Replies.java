@@ -16,6 +16,7 @@ import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a call's outcome to its place and to its watcher. */
@@ -28,7 +29,7 @@ public record Replies(
         Transit transit,
         Packing packing,
         Places places,
-        FailureList failures) {
+        Supplier<FailureList> failures) {
     /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
         if (reply.place() == Names.NONE) {
@@ -65,7 +66,7 @@ public record Replies(
     public void fail(Reply reply, Outcome.Failure failure) {
         Reply wanted = stillWanted(reply);
         if (wanted.equals(Reply.NONE)) {
-            failures.add(failure);
+            failures.get().add(failure);
         }
         if (wanted.watcher() != null) {
             answer(wanted.watcher(), _ -> Answer.of(failure));
@@ -134,7 +135,7 @@ public record Replies(
     public void discard(Answer answer) {
         transit.discard(answer.copies());
         if (answer.isSole() && answer.outcome() instanceof Outcome.Failure failure) {
-            failures.add(failure);
+            failures.get().add(failure);
         }
     }
 
@@ -145,7 +146,7 @@ public record Replies(
         }
         transit.discard(resolved.answer().copies());
         if (resolved.answer().outcome() instanceof Outcome.Failure failure) {
-            failures.add(failure);
+            failures.get().add(failure);
         }
         return true;
     }

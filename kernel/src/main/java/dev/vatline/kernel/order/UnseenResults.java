@@ -5,6 +5,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.order.Entry.Attention;
 import dev.vatline.wire.Outcome;
+import java.util.function.Supplier;
 
 /**
  * Makes sure that a result's failure reaches either its maker or the operator. To pass a result on or call it counts as
@@ -14,7 +15,7 @@ import dev.vatline.wire.Outcome;
  * call with it. If she looks, the count goes back and both are dropped. If she lets it go first, {@link Frame.Unseen}
  * goes ahead of the count, and the call is listed.
  */
-public record UnseenResults(Handles handles, FailureList failures) {
+public record UnseenResults(Handles handles, Supplier<FailureList> failures) {
     private static final String PERHAPS_SEEN = " (its caller ended, and may have seen this)";
 
     /** Notes that a promise which was made with a resolver is the result of a step or a request. */
@@ -37,7 +38,7 @@ public record UnseenResults(Handles handles, FailureList failures) {
         if (entry.attention == Attention.OWED && entry.handle.weight > 0) {
             handles.emit(entry.handle, Handles.Order.LAZY, new Frame.Unseen(entry.handle.name, mayRetry, Via.NONE));
         } else if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
-            failures.add(failure);
+            failures.get().add(failure);
         }
         see(entry);
     }
@@ -48,7 +49,7 @@ public record UnseenResults(Handles handles, FailureList failures) {
      */
     public void holderEnded(Entry entry, boolean mayRetry) {
         if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
-            failures.add(perhapsSeen(failure));
+            failures.get().add(perhapsSeen(failure));
             see(entry);
         } else {
             letGo(entry, mayRetry && entry.isUnresolved());
@@ -78,8 +79,8 @@ public record UnseenResults(Handles handles, FailureList failures) {
     void follow(Frame.Unseen unseen, Place place, long[] via) {
         Handle next = place.forwarder;
         if (place.value instanceof Outcome.Failure failure) {
-            if (!(unseen.mayRetry() && Via.count(via) == 1 && failures.addUndoneCall(unseen.target()))) {
-                failures.add(failure);
+            if (!(unseen.mayRetry() && Via.count(via) == 1 && failures.get().addUndoneCall(unseen.target()))) {
+                failures.get().add(failure);
             }
         } else if (next != null && Names.isPromise(next.name)) {
             handles.emit(next, Handles.Order.LAZY, new Frame.Unseen(next.name, unseen.mayRetry(), via));

@@ -130,7 +130,7 @@ public final class Requests {
                 keys.remember(session, once);
             }
         }
-        request.acts().forEach(act -> spend(session, act, reach));
+        request.acts().forEach(act -> spend(session, act, rights));
         sessions.leases.topUp(session, request.acts().isEmpty());
         session.savedRequest = request.sequence();
         events.noteNews(session.id);
@@ -221,12 +221,10 @@ public final class Requests {
     }
 
     /** A name is used up even by a request that was refused, so the client's leases move on in step with the kernel's. */
-    private void spend(Session session, Act act, long reach) {
+    private static void spend(Session session, Act act, Rights rights) {
         for (long name : made(act)) {
-            if (Names.maker(name) == session.maker
-                    && Names.serial(name) <= reach
-                    && session.isLeased(Names.serial(name))) {
-                session.lastSerial = Math.max(session.lastSerial, Names.serial(name));
+            if (rights.isFresh(name)) {
+                session.lastSerial = Names.serial(name);
             }
         }
     }

@@ -326,12 +326,8 @@ public final class Sessions {
 
     private void watch(Session session, boolean isConnected, long sinceMillis) {
         session.wasConnected = isConnected;
-        setAlarm(session, sinceMillis + session.lifetimeMillis(settings));
-    }
-
-    private void setAlarm(Session session, long millis) {
         alarms.cancel(session.alarmMillis, session.id);
-        session.alarmMillis = millis;
+        session.alarmMillis = sinceMillis + session.lifetimeMillis(settings);
         alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 

@@ -33,9 +33,6 @@ final class Blobs {
         long number();
 
         int sizeBytes();
-
-        /** How many of its bytes are not loaded with the rows that mention it. */
-        int storedApartBytes();
     }
 
     /** One with a single row, whose bytes are in memory. */
@@ -56,11 +53,6 @@ final class Blobs {
         @Override
         public int sizeBytes() {
             return bytes.length;
-        }
-
-        @Override
-        public int storedApartBytes() {
-            return 0;
         }
     }
 

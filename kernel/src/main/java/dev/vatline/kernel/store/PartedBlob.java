@@ -17,11 +17,6 @@ record PartedBlob(Rows rows, long number, int sizeBytes, int partBytes) implemen
         return parts() == 1 ? part(0) : LargeArray.super.whole();
     }
 
-    @Override
-    public int storedApartBytes() {
-        return sizeBytes;
-    }
-
     byte[] partKey(int index) {
         return Key.toBytes(Space.BLOB_PARTS, number, index);
     }

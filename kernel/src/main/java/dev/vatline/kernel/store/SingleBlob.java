@@ -18,11 +18,6 @@ record SingleBlob(Blobs blobs, long number, int sizeBytes, int partBytes) implem
         return blobs.read(number);
     }
 
-    @Override
-    public int storedApartBytes() {
-        return sizeBytes;
-    }
-
     static void write(long number, int sizeBytes, Encoder out) {
         out.number(number).number(sizeBytes).number(NO_PARTS);
     }

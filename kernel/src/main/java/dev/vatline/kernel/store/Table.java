@@ -2,6 +2,7 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.LargeArray;
 import dev.vatline.kernel.store.Slots.Slot;
 import java.util.ArrayList;
 import java.util.List;
@@ -334,12 +335,14 @@ public final class Table<V> {
         cachedBytes += memoryBytes(slot);
     }
 
+    /** A large array is not loaded with the rows that mention it. */
     private static int memoryBytes(Slot<?> slot) {
         return slot.blobs.isEmpty()
                 ? slot.sizeBytes
                 : slot.sizeBytes
                         - slot.blobs.stream()
-                                .mapToInt(Blobs.Blob::storedApartBytes)
+                                .filter(LargeArray.class::isInstance)
+                                .mapToInt(Blobs.Blob::sizeBytes)
                                 .sum();
     }
 }

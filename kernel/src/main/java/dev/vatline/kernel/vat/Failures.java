@@ -7,6 +7,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Places;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Replies;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The failures that nobody observed, until an operator dismisses them. A failed turn's message is kept with it, so that it
  * can be sent again.
  */
-public final class Failures {
+public final class Failures implements FailureList {
     private static final int TEXT_CHARACTERS = 2000;
     private static final int RECENT_KINDS = 256;
 
@@ -116,8 +117,8 @@ public final class Failures {
         return row.failure.object() != Names.NONE && !Names.isHost(row.failure.object()) && vats.isOpen(row.vat);
     }
 
-    /** Records a failure that cannot be retried. */
-    public void record(Outcome.Failure whole) {
+    @Override
+    public void add(Outcome.Failure whole) {
         Outcome.Failure failure = brief(whole);
         Row same = rows.peek(0, recent.getOrDefault(failure, Names.NONE));
         if (same != null) {
@@ -174,8 +175,8 @@ public final class Failures {
         return true;
     }
 
-    /** Lists the call that was kept for a promise, and returns false if there is none. */
-    public boolean recordUndone(long promise) {
+    @Override
+    public boolean addUndoneCall(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
             settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), store.encode(row, Row::write)));
@@ -183,7 +184,8 @@ public final class Failures {
         return row != null;
     }
 
-    public void dropUndone(long promise) {
+    @Override
+    public void dropUndoneCall(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
             settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), null));
