@@ -94,6 +94,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |
 | [A smaller runtime](smaller-runtime.md) | Giving a host's messages straight to its parts, and which similar checks must both stay |
+| [A smaller node](smaller-node.md) | Encoding rare messages by their types, what that costs, and what founding and merges still need |
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |

@@ -514,3 +514,7 @@ They did not read `MigrationsTest`, `TrustedProgramTest`, `TwinRestoresTest`, `I
 | `FirstReleaseOrdersTest` | Two objects of the first release ran, and are now parked until an upgrade | Nothing is lost, and the changelog has the step |
 
 `LibrariesTest` now vouches for Commons Lang's reflection on static members, so that its forbidden calls still reach the guards in a turn.
+
+## A cluster's id in TLS
+
+`AuthorityTest` no longer compares `Tls.clusterId`, which only that test called and which is gone. `SlowDiskTest` and `SlowDataFolderTest` give the delay to `RealDisk`, and assert the same.

@@ -28,7 +28,7 @@ The first design scanned for each row, so that a step always saw its own writes.
 ## Adding one
 
 1. With the last release, save a folder that has the old form. A test's `leaveWork` on a `SavedCluster` writes it. Add its digest to `SavedFoldersTest`.
-2. Extend `RowMigration`, and add it at the end of `Migrations.ofKernels`. `StoredGroup.table` keeps the counts of rows, blobs and saved sizes right. New keys need a new space.
+2. Give a function to `Migration.ofRows`, and add that at the end of `Migrations.ofKernels`. `StoredGroup.table` keeps the counts of rows, blobs and saved sizes right. New keys need a new space.
 3. Rows also travel: in a moving vat's pages, in outboxes and at gates. `SentFrames` and `ParkedFrames` show how to rewrite those.
 4. A release that adds any raises `Store.VERSION` and the segments' format. Those say that a backup or a folder needs checking.
 
