@@ -126,7 +126,8 @@ record Registry(
                 cache.get(digest, () -> jar).requireDeployable(jar, vouches).durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
         List<Upgrade.Problem> problems = upgrade.problems(intent == Intent.UPGRADE_WITH_REMOVALS);
-        if (problems.isEmpty() && before.current() < before.digests().size()) {
+        boolean mayBeRolledBack = before.current() < before.digests().size() || inheritedDoubts.containsKey(name);
+        if (problems.isEmpty() && mayBeRolledBack) {
             problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));
         }
         if (!problems.isEmpty()) {

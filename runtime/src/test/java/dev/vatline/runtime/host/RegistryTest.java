@@ -11,6 +11,7 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Signatures;
+import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -144,8 +145,7 @@ class RegistryTest {
             finish(release(
                     source.formatted(version == versions + 1 ? "" : "long n = 1;", version), FrontDesk.Intent.UPGRADE));
         }
-        byte[] jar = Jars.compile(source.formatted("long n = 1;", 0));
-        Schema unmarked = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
+        Schema unmarked = schemaOf(Jars.compile(source.formatted("long n = 1;", 0)));
         bench.ask(HOST, "inheritHistory", "app", new Schema(unmarked.parts(), Signatures.NONE, false));
         return release(source.formatted("long n = 1;", 0).replace(before, after), FrontDesk.Intent.UPGRADE)
                 .outcome()
@@ -176,11 +176,28 @@ class RegistryTest {
     }
 
     @Test
+    void aSwapThatWasRolledBackIsStillRefusedOnceItsShardIsLost() {
+        String swapped = PAYER.formatted("long fee, long cents");
+        byte[] running = Jars.compile(PAYER.formatted("long cents, long fee"));
+        Schema history = new Upgrade(schemaOf(running), schemaOf(Jars.compile(swapped))).merged();
+        var rolledBack = new Installation(
+                Jar.digest(running), Optional.empty(), List.of(), Optional.of(history.componentNames()));
+        bench.ask(HOST, "inheritProgram", "app", 1, rolledBack, running);
+        bench.ask(HOST, "inheritHistory", "app", history);
+
+        assertThat(upgrade(swapped)).contains("took (cents, fee) and would take (fee, cents)");
+    }
+
+    @Test
     void aRollbackToAVersionThatCannotRunIsRefused() {
         storeAsAReleaseDid(
                 "class App extends Durable<Void> { static final List<Long> SEEN = new ArrayList<>(); void f() { SEEN.add(1L); } }",
                 "class App extends Durable<Void> {}");
         assertThat(revert(1).outcome().toString()).contains("ProgramRefused", "SEEN");
+    }
+
+    private static Schema schemaOf(byte[] jar) {
+        return Schema.of(jar, LoadedProgram.load(jar).durableTypes());
     }
 
     /** An heir takes any versions unchecked. */
