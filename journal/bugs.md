@@ -31,7 +31,6 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A dismissal or retry that had been done was reported as not done](bug-repeated-decision-counted-nothing.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](bug-displaced-processes-were-forgotten.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](bug-failed-promise-in-a-page.md)
-- [A client ends when a reference that it was shown early is lost](bug-preview-outlived-its-sender.md)
 - [A failure was listed nowhere after `break` or `abandon`](bug-failure-unlisted-after-break-or-abandon.md)
 - [A failure went unlisted if its caller was ended while it waited](bug-ended-vats-failure-unlisted.md)
 - [A failure's text was saved once for each call that it refused](bug-failure-saved-for-each-refused-call.md)
@@ -94,6 +93,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A pause of a few seconds and then one lost machine stopped a kernel](bug-pause-cost-a-vote.md)
 - [A placed vat moved with no `--force` once its shard had been abandoned](bug-placement-lost-with-its-shard.md)
 - [A preview that was let go and came again wedged its session](bug-preview-shown-twice.md)
+- [A result that a client was shown early could settle a second way](bug-preview-outlived-its-sender.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](bug-lost-history-of-a-program.md)
 - [A promise retired early when a move's source was lost](bug-count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](bug-frame-storm-during-a-merge.md)

@@ -518,3 +518,6 @@ They did not read `MigrationsTest`, `TrustedProgramTest`, `TwinRestoresTest`, `I
 ## A cluster's id in TLS
 
 `AuthorityTest` no longer compares `Tls.clusterId`, which only that test called and which is gone. `SlowDiskTest` and `SlowDataFolderTest` give the delay to `RealDisk`, and assert the same.
+## Previews of references
+
+They [are gone](bug-preview-outlived-its-sender.md), and with them the case of `PreviewsTest` in which one held requests back. `SpreadTest`'s case of a reference whose leader is lost has a new name, and the same checks.

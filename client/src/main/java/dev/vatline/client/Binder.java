@@ -170,6 +170,9 @@ final class Binder {
             return true;
         }
         Draft.Once once = draft.once;
+        if (once != null) {
+            once.result().isKeyed = true;
+        }
         outbox.add(
                 acts,
                 once == null

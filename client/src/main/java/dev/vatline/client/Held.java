@@ -68,6 +68,9 @@ final class Held implements NameHandle {
     /** Whether anyone else can know its name, or a promise that it resolved through. A result that is not shared leaves the kernel as soon as it settles. */
     boolean shared = true;
 
+    /** Whether it is a result that an idempotency key keeps for later attempts. */
+    boolean isKeyed;
+
     /** Whether it is a promise or a resolver that the program made itself. */
     boolean isOwn;
 

@@ -46,13 +46,21 @@ final class Inbox {
 
     /** Shows the previews that no event stands before. */
     void showPreviews(long eventsSeen) {
-        for (Event.Told told = previews.next(eventsSeen); told != null; told = previews.next(eventsSeen)) {
+        for (Event.Told told; (told = previews.next(eventsSeen, this::hasOtherReaders)) != null; ) {
             Held promise = holdings.find(told.promise());
             if (promise != null && promise.outcome() == null) {
-                previews.shown(told);
-                settle(promise, told, acquire(told.outcome().references(), Inbox::isUsable));
+                settle(promise, told, List.of());
             }
         }
+    }
+
+    /**
+     * The kernel may yet lose a previewed outcome, and break the promise if its sender is abandoned. So a preview settles only a
+     * result that then leaves the kernel, where nobody can read it again.
+     */
+    private boolean hasOtherReaders(long name) {
+        Held promise = holdings.find(name);
+        return promise != null && (promise.shared || promise.isKeyed);
     }
 
     void deliver(Event.Deliver deliver) {
@@ -68,7 +76,7 @@ final class Inbox {
         Event event = first.removeFirst();
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
-            List<Held> inside = acquire(told, Inbox::isUsable);
+            List<Held> inside = acquire(told.outcome().references(), Inbox::isUsable);
             settleFollowing(surplus, Inbox::isUsable);
             settle(told, inside, surplus);
         } else if (event instanceof Event.Deliver deliver) {
@@ -93,7 +101,7 @@ final class Inbox {
             return;
         }
         List<List<Held>> insides =
-                following.stream().map(told -> acquire(told, take)).toList();
+                following.stream().map(told -> acquire(told.outcome().references(), take)).toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
         }
@@ -122,18 +130,6 @@ final class Inbox {
         promise.settle(outcome);
         promise.shared |= told.isThroughOthers();
         holdings.retireIfDone(promise);
-    }
-
-    /** An event's references were counted already if it was previewed. */
-    private List<Held> acquire(Event.Told told, Predicate<Held> take) {
-        Outcome previewed = previews.confirm(told.promise());
-        if (previewed == null) {
-            return acquire(told.outcome().references(), take);
-        }
-        if (!previewed.equals(told.outcome())) {
-            throw new IllegalStateException("the cluster has lost history: a promise has settled in two ways");
-        }
-        return List.of();
     }
 
     private static boolean isUsable(Held held) {

@@ -381,9 +381,8 @@ final class Incarnation implements Line.Owner {
             }
         }
         binder.listIgnoredRefusals();
-        boolean mayRequest = previews.allowsRequests();
-        while ((mayRequest && outbox.hasUnsent()) || (!holdsEvents && receipts.isOwed(due))) {
-            List<FromClient> packet = mayRequest ? outbox.takePacket() : new ArrayList<>();
+        while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
+            List<FromClient> packet = outbox.takePacket();
             if (!holdsEvents && receipts.isOwed(true)) {
                 packet.add(receipts.acknowledge());
             }

@@ -8,43 +8,38 @@ import dev.vatline.wire.session.ToClient;
 import org.junit.jupiter.api.Test;
 
 class PreviewsTest {
-    private static final Event.Told DATA = new Event.Told(10, Outcome.Data.NOTHING, 0, false);
-    private static final Event.Told REFERENCE = new Event.Told(11, new Outcome.Reference(21), 0, false);
+    private static final Event.Told FIRST = new Event.Told(10, Outcome.Data.NOTHING, 0, false);
+    private static final Event.Told SECOND = new Event.Told(11, Outcome.Data.NOTHING, 0, false);
 
     private final Previews previews = new Previews();
 
     @Test
     void aPreviewOvertakesNoEventThatIsWithheld() {
-        previews.add(new ToClient.Preview(5, DATA));
-        previews.add(new ToClient.Preview(6, REFERENCE));
-        assertThat(previews.next(3)).isNull();
+        previews.add(new ToClient.Preview(5, FIRST));
+        previews.add(new ToClient.Preview(6, SECOND));
+        assertThat(previews.next(3, _ -> false)).isNull();
 
-        assertThat(previews.next(4)).isEqualTo(DATA);
-        assertThat(previews.next(4)).isEqualTo(REFERENCE);
-        assertThat(previews.next(4)).isNull();
+        assertThat(previews.next(4, _ -> false)).isEqualTo(FIRST);
+        assertThat(previews.next(4, _ -> false)).isEqualTo(SECOND);
+        assertThat(previews.next(4, _ -> false)).isNull();
     }
 
     @Test
     void aPreviewIsDroppedOnceItsEventHasComeOrItsConnectionHasGone() {
-        previews.add(new ToClient.Preview(5, DATA));
-        previews.add(new ToClient.Preview(7, REFERENCE));
-        assertThat(previews.next(5)).isNull();
+        previews.add(new ToClient.Preview(5, FIRST));
+        previews.add(new ToClient.Preview(7, SECOND));
+        assertThat(previews.next(5, _ -> false)).isNull();
 
         previews.connectionOpened();
-        assertThat(previews.next(6)).isNull();
+        assertThat(previews.next(6, _ -> false)).isNull();
     }
 
     @Test
-    void onlyAReferenceFromAnEarlierConnectionHoldsRequestsBack() {
-        previews.shown(DATA);
-        previews.shown(REFERENCE);
-        assertThat(previews.allowsRequests()).isTrue();
+    void aPreviewOvertakesNoneThatAwaitsItsEvent() {
+        previews.add(new ToClient.Preview(5, FIRST));
+        previews.add(new ToClient.Preview(6, SECOND));
+        assertThat(previews.next(4, promise -> promise == FIRST.promise())).isNull();
 
-        previews.connectionOpened();
-        assertThat(previews.allowsRequests()).isFalse();
-
-        assertThat(previews.confirm(REFERENCE.promise())).isEqualTo(REFERENCE.outcome());
-        assertThat(previews.allowsRequests()).isTrue();
-        assertThat(previews.confirm(REFERENCE.promise())).isNull();
+        assertThat(previews.next(5, promise -> promise == FIRST.promise())).isEqualTo(SECOND);
     }
 }

@@ -83,12 +83,6 @@ public final class Events {
         return entry != null && entry.keeper == session.epoch ? entry.kept : 0;
     }
 
-    /** Whether a session could be given a promise again, after it has let it go. */
-    boolean mayComeAgain(Session session, long promise) {
-        Entry entry = clists.peek(session.id, promise);
-        return entry == null || entry.isShared();
-    }
-
     Entry keep(Session session, long name) {
         Entry entry = clists.use(session.id, name);
         if (entry.kept == 0) {

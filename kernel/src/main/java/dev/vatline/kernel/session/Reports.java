@@ -8,7 +8,6 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.PartPackets;
 import dev.vatline.wire.session.ToClient;
@@ -158,20 +157,14 @@ public final class Reports {
         return last;
     }
 
-    /**
-     * Sends ahead the certain outcomes among the events that have just been put out, unless they are large. A failure waits,
-     * since the saved rows must show that the client may have seen it, or an operator could retry its call. So does a
-     * shared promise's outcome with references: the client counts those once, and the next leader could give it the promise twice.
-     */
+    /** Sends ahead the certain outcomes among the events that have just been put out, unless they are large. */
     private void preview(Attachment attachment, Session session, Pressure pressure, List<Output> outputs) {
         List<ToClient> previews = new ArrayList<>(0);
         while (!attachment.certainEvents.isEmpty() && attachment.certainEvents.element() <= attachment.eventsSent) {
             long number = attachment.certainEvents.remove();
             if (pressure.wantsPreviews()
                     && events.get(session, number) instanceof Event.Told told
-                    && !(told.outcome() instanceof Outcome.Failure)
-                    && told.sizeBytes() <= OWN_BYTES
-                    && (told.outcome().references().length == 0 || !events.mayComeAgain(session, told.promise()))) {
+                    && told.sizeBytes() <= OWN_BYTES) {
                 previews.add(new ToClient.Preview(number, told));
             }
         }

@@ -12,7 +12,6 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
@@ -20,6 +19,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.ToClient;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import java.util.HashMap;
@@ -41,7 +41,6 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
-    private final Aliases aliases;
 
     private final Table<Session> sessions;
 
@@ -56,9 +55,7 @@ public final class Sessions {
             Events events,
             OpenCalls openCalls,
             SessionRows rows,
-            IdempotencyKeys keys,
-            Aliases aliases) {
-        this.aliases = aliases;
+            IdempotencyKeys keys) {
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -203,15 +200,13 @@ public final class Sessions {
         if (events.kept(session, promise) == 0) {
             return;
         }
-        long number = session.events.tail() + 1;
         events.give(
                 session,
                 outcome.references(),
                 following -> new Event.Told(promise, outcome, following, isThroughOthers));
         Attachment attachment = attachments.get(id);
-        // The events that follow it tell of promises that this kernel may have settled itself.
-        if (attachment != null && session.events.tail() == number && isCertain(attachment, promise, outcome)) {
-            attachment.certainEvents.add(number);
+        if (attachment != null && isCertain(attachment, promise, outcome) && ToClient.Preview.canCarry(outcome)) {
+            attachment.certainEvents.add(session.events.tail());
         }
     }
 
@@ -263,15 +258,12 @@ public final class Sessions {
         return true;
     }
 
-    /** A promise for an object here can also settle by way of a call on it, so the next leader may tell it differently. */
     private boolean isCertain(Attachment attachment, long promise, Outcome outcome) {
         Mail.Told answer = attachment.certainAnswer;
         attachment.certainAnswer = null;
         return answer != null
                 && answer.promise() == promise
-                && answer.answer().outcome().equals(outcome)
-                && !(outcome instanceof Outcome.Reference(long object)
-                        && aliases.of(Names.maker(object)) == store.kernel());
+                && answer.answer().outcome().equals(outcome);
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

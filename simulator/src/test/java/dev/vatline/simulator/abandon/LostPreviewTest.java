@@ -2,38 +2,104 @@ package dev.vatline.simulator.abandon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client is shown a reference before its own kernel has saved it. That kernel's leader is lost, and so is the sender. */
+/** Just as a client is shown a result, its kernel's leader is lost with all that it has yet to commit. So is the result's sender. */
 class LostPreviewTest {
-    @Test
-    @ExpectedToFail("its kernel now says Abandoned, and the client ends because the promise has two outcomes")
-    void aClientOutlivesAReferenceThatOnlyAnAbandonedKernelCouldSendAgain() {
-        Site site = new Site(World.plan().spreadReplicas().start());
-        World world = site.world;
-        site.create("lost", 7);
-        site.create("kept", 0);
-        Client client = site.clientOn(2);
-        Book lost = client.await(client.lookup("lost", Book.class));
-        Book kept = client.await(client.lookup("kept", Book.class));
-        world.settle();
-        SimulatedNode leader = world.leaderOf(2);
+    interface Reader extends Remote {
+        Promise<Void> ignore(Promise<List<String>> entries);
 
-        var _ = client.await(lost.another());
+        Promise<List<String>> read(Promise<List<String>> entries);
+    }
+
+    static final class Clerk extends Durable<Void> implements Reader {
+        @Override
+        public Promise<Void> ignore(Promise<List<String>> entries) {
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<List<String>> read(Promise<List<String>> entries) {
+            return entries;
+        }
+    }
+
+    private final World world = World.plan().spreadReplicas().start();
+    private final Site site = new Site(world);
+    private final Client client = site.clientOn(2);
+    private final Book lost = client.await(
+            client.create("lost", Book.class, Blueprint.of(Site.Ledger.class).onKernel(7)));
+    private final Reader reader = client.await(
+            client.create("reader", Reader.class, Blueprint.of(Clerk.class).onKernel(3)));
+
+    LostPreviewTest() {
+        world.settle();
+    }
+
+    @Test
+    void aClientOutlivesAReferenceThatOnlyAnAbandonedKernelCouldSendAgain() {
+        Book shown = client.await(lost.another());
+        loseTheLeaderAndTheSender();
+
+        assertThat(site.failureOf(shown.write("later"))).isEqualTo("Abandoned");
+        assertThat(client.await(reader.read(Promise.of(List.of("later"))))).containsExactly("later");
+    }
+
+    @Test
+    void aPlainResultKeepsItsValueWhenItIsPassedOnLater() {
+        Promise<List<String>> shown = lost.write("first");
+        client.await(shown);
+        loseTheLeaderAndTheSender();
+
+        assertThat(client.await(reader.read(shown))).containsExactly("first");
+    }
+
+    @Test
+    void aResultThatWasPassedOnUnsettledKeepsItsValueWhenItIsPassedOnAgain() {
+        Promise<List<String>> shown = lost.write("first");
+        world.run(Duration.ofMillis(20));
+        var _ = reader.ignore(shown);
+        client.await(shown);
+        loseTheLeaderAndTheSender();
+
+        assertThat(client.await(reader.read(shown))).containsExactly("first");
+    }
+
+    @Test
+    void aRepeatedKeyGetsTheResultThatItsFirstRequestWasShown() {
+        client.await(client.once("key", () -> lost.write("first")));
+        loseTheLeaderAndTheSender();
+
+        assertThat(client.await(client.once("key", () -> lost.write("first")))).containsExactly("first");
+    }
+
+    @Test
+    void aFailureKeepsItsTypeWhenItIsPassedOnLater() {
+        Promise<List<String>> shown = lost.writeKept("it has kept no book");
+        String type = site.failureOf(shown);
+        loseTheLeaderAndTheSender();
+
+        assertThat(site.failureOf(reader.read(shown))).isEqualTo(type).isNotEmpty();
+    }
+
+    private void loseTheLeaderAndTheSender() {
+        SimulatedNode leader = world.leaderOf(2);
         world.network().block(List.of(leader.host()), world.hosts());
         leader.destroy();
         Stream.of("east-1", "west-1", "south-1").map(world::node).forEach(SimulatedNode::destroy);
         site.amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
         site.repair();
-
-        assertThat(client.await(kept.write("later"))).containsExactly("later");
     }
 }

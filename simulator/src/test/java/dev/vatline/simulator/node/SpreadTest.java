@@ -13,6 +13,7 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.Weather;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,12 +53,25 @@ class SpreadTest {
     }
 
     @Test
-    void aPreviewedReferenceWorksThoughItsLeaderIsLostBeforeTheCommit() {
+    void aChainThatEndsInAPlainValueWaitsForNoCommit() {
+        Maker maker = client.await(
+                client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
+        client.await(maker.make());
+        world.settle();
+
+        Instant start = world.now();
+        client.await(client.together(() -> maker.make().count(1)));
+
+        assertThat(Duration.between(start, world.now()).toMillis()).isBetween(80L, 90L);
+    }
+
+    @Test
+    void aReferenceWorksThoughItsLeaderIsLostJustAsItIsShown() {
         Maker maker = client.await(
                 client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
         world.settle();
         SimulatedNode leader = world.leaderOf(0);
-        Tally previewed = client.await(maker.make());
+        Tally shown = client.await(maker.make());
 
         world.network()
                 .partition(
@@ -71,7 +85,7 @@ class SpreadTest {
         makers.forEach(SimulatedNode::pause);
         world.after(Duration.ofSeconds(5), () -> makers.forEach(SimulatedNode::resume));
 
-        assertThat(client.await(previewed.count(1))).isEqualTo(1);
+        assertThat(client.await(shown.count(1))).isEqualTo(1);
     }
 
     @Test

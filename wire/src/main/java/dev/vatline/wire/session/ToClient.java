@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.MalformedException;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 
 /** What a kernel says to a client, always after the commit that makes it true. One packet holds a list of them. */
@@ -21,11 +22,20 @@ public sealed interface ToClient {
 
     /**
      * An outcome that another kernel has committed, sent before the session's own commit. It is true whatever becomes of
-     * this leader, and its numbered event follows, from this leader or the next.
+     * this leader, and its numbered event follows, from this leader or the next. That event is a failure if the
+     * outcome was lost, and its sender has been abandoned.
      *
      * @param number that of its event on this connection. The client shows it only after all the events before that.
      */
-    record Preview(long number, Event.Told told) implements ToClient {}
+    record Preview(long number, Event.Told told) implements ToClient {
+        /**
+         * Only plain values can go ahead. A reference could be lost for good, and leave the client holding what its kernel does
+         * not. The saved rows must show that the client may have seen a failure, or an operator could retry its call.
+         */
+        public static boolean canCarry(Outcome outcome) {
+            return outcome instanceof Outcome.Data && outcome.references().length == 0;
+        }
+    }
 
     /** This incarnation is over. The kernel ignores the rest of the connection. */
     record Ended(Cause cause, String reason) implements ToClient {}
@@ -100,9 +110,9 @@ public sealed interface ToClient {
     }
 
     private static Event.Told readPreviewed(Decoder in) {
-        if (Event.read(in) instanceof Event.Told told && told.following() == 0) {
+        if (Event.read(in) instanceof Event.Told told && told.following() == 0 && Preview.canCarry(told.outcome())) {
             return told;
         }
-        throw new MalformedException("only an outcome that stands alone can be previewed");
+        throw new MalformedException("only a plain value can be previewed");
     }
 }
