@@ -71,6 +71,7 @@ Now they free nothing first, and check after one renewal. A further command may 
 
 Both are bounded by what existed at the loss. An entry could free itself if the end of its path sent a receipt. I did not build that: a path can also end at a lost place with calls beyond it, so the survey
 would still be needed. Having a node survey by itself would put up to 1.5 GiB in its heap.
+So they are a known issue. `LeftoverRowsTest` and `BrokenForOneHolderTest` have a case that is expected to fail for each kind.
 
 ## Left
 

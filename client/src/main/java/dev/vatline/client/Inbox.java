@@ -100,8 +100,9 @@ final class Inbox {
         if (following.isEmpty()) {
             return;
         }
-        List<List<Held>> insides =
-                following.stream().map(told -> acquire(told.outcome().references(), take)).toList();
+        List<List<Held>> insides = following.stream()
+                .map(told -> acquire(told.outcome().references(), take))
+                .toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
         }

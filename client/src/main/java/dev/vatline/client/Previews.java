@@ -25,7 +25,9 @@ final class Previews {
         while (!early.isEmpty() && early.element().number() <= lastShown) {
             early.remove();
         }
-        if (early.isEmpty() || early.element().number() > lastShown + 1 || awaitsEvent.test(early.element().told().promise())) {
+        if (early.isEmpty()
+                || early.element().number() > lastShown + 1
+                || awaitsEvent.test(early.element().told().promise())) {
             return null;
         }
         lastShown++;

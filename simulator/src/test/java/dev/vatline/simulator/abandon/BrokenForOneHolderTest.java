@@ -10,6 +10,7 @@ import dev.vatline.api.Remote;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promise breaks for Ann, since its answer would have to find her through a lost kernel. Her calls still wait in it. */
 class BrokenForOneHolderTest {
@@ -57,9 +58,28 @@ class BrokenForOneHolderTest {
         }
     }
 
+    private final Site site = Site.small();
+
     @Test
     void aNewCopyOfItDoesNotLetHerOvertakeThem() {
-        Site site = Site.small();
+        Caller ann = breakForAnnAndThenResolve();
+
+        assertThat(site.client.await(ann.numbers()))
+                .as("the last of her first calls, and any that came out of turn")
+                .containsExactly(CALLS - 1);
+        assertThat(site.repair().keptEntries()).isZero();
+        site.world.assertTablesEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("only a survey finds that none of her calls is left")
+    void herEntryGoesOnceHerCallsHaveRun() {
+        breakForAnnAndThenResolve();
+
+        site.world.assertTablesEmpty();
+    }
+
+    private Caller breakForAnnAndThenResolve() {
         Caller ann = site.client.await(
                 site.client.create("ann", Caller.class, Blueprint.of(Ann.class).onKernel(2)));
         site.move("ann", 0);
@@ -69,11 +89,8 @@ class BrokenForOneHolderTest {
         assertThat(site.abandonTheSouth().keptEntries()).isOne();
 
         later.resolver().resolve(ann);
+        site.client.release(later.promise());
         site.world.settle();
-
-        assertThat(site.client.await(ann.numbers()))
-                .as("the last of her first calls, and any that came out of turn")
-                .containsExactly(CALLS - 1);
-        assertThat(site.repair().keptEntries()).isZero();
+        return ann;
     }
 }
