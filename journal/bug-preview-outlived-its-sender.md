@@ -30,4 +30,12 @@ All were rejected on paper.
 **Cost.** The outcomes that wait take one more round trip between regions. So may a preview just behind one, since a client keeps their order. A chain in `together` that ends in a plain value is as quick as before.
 The chain of `bench chain` ends in a reference, so under `spread` it pays in full.
 
+| `bench chain --spread --nodes 3 --seconds 10`, ms. Three alternate runs on four busy cores. | Before | After |
+|---|---|---|
+| A chain, median | 481, 493, 505 | 568, 577, 576 |
+| A chain, p99 | 509, 561, 567 | 635, 632, 638 |
+| The later call, whose result is plain, median | 89, 91, 93 | 150, 148, 152 |
+
+I had expected the last row to stay. But that client gets a reference every 50 ms, so nearly every preview is behind one. Letting it pass would reorder the results of two calls on one object, and so their callbacks. I kept the order.
+
 **Tests.** `LostPreviewTest`, of which three cases failed before. `SpreadTest` checks that plain values still wait for no commit.
