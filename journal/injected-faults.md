@@ -47,7 +47,7 @@ leaves every checksum valid. It agrees with the model for a stock kernel. The mo
 | Loss | **No packet is dropped.** TCP turns loss into delay, and this models that. Each 1,448-byte segment is lost with that chance. It then arrives 1¼ round trips after the next segment that gets through would, or a round trip and 200 ms late if that is sooner. Everything behind it waits. Lost acknowledgments and shrinking windows are not modelled. |
 | Partition | Bytes are held, and delivered if it heals. A connection whose bytes have waited 90 s is closed, as a real one is. A one-way partition leaves the other direction flowing, where real TCP would soon stall without its acknowledgments. |
 
-A slow disk is injected by the JVM property `vatline.syncDelayMicros`, which `--sync-delay` sets. The real sync is made, and its thread
+A slow disk is injected by the JVM property `vatline.syncDelayMicros`, which `--sync-delay` sets, or on a running node by a `sync` rule among the conditions. The real sync is made, and its thread
 then waits out the rest of the time. Syncs of different logs overlap, as on a network disk. RocksDB's own syncs, at checkpoints, are not slowed.
 
 Round trips of 100 bytes on quiet connections, with 40 ms each way:

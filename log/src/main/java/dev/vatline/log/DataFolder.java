@@ -2,6 +2,7 @@ package dev.vatline.log;
 
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.inject.SlowDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's folder on a real disk, locked against other processes and marked with whose it is. */
 public final class DataFolder implements AutoCloseable {
@@ -28,10 +30,10 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final Storage storage;
 
-    private DataFolder(RealDisk disk, FileChannel lock) {
+    private DataFolder(RealDisk disk, FileChannel lock, @Nullable Injection injection) {
         this.path = disk.path();
         this.lock = lock;
-        this.storage = new Storage(SlowDisk.ifInjected(disk), new RocksCheckpoints());
+        this.storage = new Storage(SlowDisk.ifInjected(disk, injection), new RocksCheckpoints());
     }
 
     /**
@@ -41,7 +43,12 @@ public final class DataFolder implements AutoCloseable {
      * @throws IllegalStateException if another process has the folder, or it belongs to another cluster or node
      */
     public static DataFolder open(Path path, String cluster, String node) {
-        DataFolder folder = lock(path);
+        return open(path, cluster, node, null);
+    }
+
+    /** As {@link #open(Path, String, String)}, for a node whose injected conditions can slow its disk. */
+    public static DataFolder open(Path path, String cluster, String node, @Nullable Injection injection) {
+        DataFolder folder = lock(path, injection);
         try {
             folder.claim("node " + node + " of cluster " + cluster);
             folder.storage.deleteLeftovers();
@@ -59,7 +66,7 @@ public final class DataFolder implements AutoCloseable {
         }
         DataFolder locked;
         try {
-            locked = lock(existing);
+            locked = lock(existing, null);
         } catch (IllegalStateException _) {
             return Optional.empty();
         }
@@ -83,7 +90,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static DataFolder lock(Path given) {
+    private static DataFolder lock(Path given, @Nullable Injection injection) {
         try {
             Path path = RealDisk.at(given).path().toRealPath();
             FileChannel channel = FileChannel.open(
@@ -93,7 +100,7 @@ public final class DataFolder implements AutoCloseable {
                 throw inUse(path);
             }
             OPEN_HERE.add(path);
-            return new DataFolder(new RealDisk(path), channel);
+            return new DataFolder(new RealDisk(path), channel, injection);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot lock the data folder " + given + ": " + e, e);
         }

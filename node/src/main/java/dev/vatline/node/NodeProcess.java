@@ -54,9 +54,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private NodeProcess(NodeConfig config, Tls tls, DataFolder folder, @Nullable LastResort resort) {
         this.folder = folder;
-        Path conditions = config.conditions();
-        Network network = new NettyNetwork(
-                tls, conditions == null ? null : new Injection(conditions, config.name(), config.region()), handshakes);
+        Network network = new NettyNetwork(tls, injection(config), handshakes);
         for (int number = 0; number < config.threads(); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
@@ -139,7 +137,12 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Locks a node's data folder, which must be new or its own. */
     public static DataFolder openData(NodeConfig config) {
-        return DataFolder.open(config.data(), config.founding().identity(), config.name());
+        return DataFolder.open(config.data(), config.founding().identity(), config.name(), injection(config));
+    }
+
+    static @Nullable Injection injection(NodeConfig config) {
+        Path conditions = config.conditions();
+        return conditions == null ? null : new Injection(conditions, config.name(), config.region());
     }
 
     public Node node() {

@@ -6,11 +6,9 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Pipe;
-import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.wire.ClusterMap;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** How the web port's clients reach the cluster. They show no certificate, or nodes would take them for peers. */
@@ -36,10 +34,8 @@ final class WebDialer implements Dialer {
 
     private synchronized Dialer network() {
         if (network == null) {
-            Path conditions = config.conditions();
-            network = new NettyNetwork(
-                    Tls.forClient(config.tls().authority()),
-                    conditions == null ? null : new Injection(conditions, config.name(), config.region()));
+
+            network = new NettyNetwork(Tls.forClient(config.tls().authority()), NodeProcess.injection(config));
         }
         return network;
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param leastSyncNanos every sync of a file or a folder within it is made to take this long, to stand in for a slower disk
  */
-public record RealDisk(Path path, long leastSyncNanos) implements Disk {
+public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
     /** The JDK copies each transfer into a native buffer of its size, and the thread keeps that buffer. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
@@ -32,7 +33,7 @@ public record RealDisk(Path path, long leastSyncNanos) implements Disk {
     }
 
     public RealDisk(Path path) {
-        this(path, 0);
+        this(path, () -> 0);
     }
 
     /** Opens a folder, and makes it durably if it is absent. */
@@ -115,8 +116,8 @@ public record RealDisk(Path path, long leastSyncNanos) implements Disk {
         return path.toString();
     }
 
-    private static void force(FileChannel channel, boolean withMetadata, long leastNanos) throws IOException {
-        long endNanos = System.nanoTime() + leastNanos;
+    private static void force(FileChannel channel, boolean withMetadata, LongSupplier leastNanos) throws IOException {
+        long endNanos = System.nanoTime() + leastNanos.getAsLong();
         channel.force(withMetadata);
         while (endNanos - System.nanoTime() > 0) {
             LockSupport.parkNanos(endNanos - System.nanoTime());
@@ -143,7 +144,7 @@ public record RealDisk(Path path, long leastSyncNanos) implements Disk {
         return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
     }
 
-    private record RealFile(Path path, FileChannel channel, long leastSyncNanos) implements File {
+    private record RealFile(Path path, FileChannel channel, LongSupplier leastSyncNanos) implements File {
         @Override
         public long size() {
             return call(path, "measure", channel::size);

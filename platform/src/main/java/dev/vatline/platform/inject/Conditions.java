@@ -7,7 +7,7 @@ import dev.vatline.platform.inject.Rule.Kind;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The delay, jitter, loss and partitions to inject. Of the rules of one kind that cover a route, the last counts. */
+/** The delay, jitter, loss, partitions and slow disks to inject. Of the rules of one kind that cover a route, the last counts. */
 public record Conditions(List<Rule> rules) {
     public static final Conditions NONE = new Conditions(List.of());
 
@@ -39,6 +39,11 @@ public record Conditions(List<Rule> rules) {
         return with(new Rule(Kind.CUT, from, to, 1));
     }
 
+    /** Each sync of a log takes at least this long on a node, or on every node of a region. */
+    public Conditions withSyncMillis(String side, double millis) {
+        return with(new Rule(Kind.SYNC, side, ANYONE, millis));
+    }
+
     /** Without any partition. */
     public Conditions healed() {
         return new Conditions(
@@ -68,6 +73,16 @@ public record Conditions(List<Rule> rules) {
     /** The fixed delay from one party to another. */
     public long delayNanos(Party sender, Party receiver) {
         return route(sender, receiver).delayNanos();
+    }
+
+    long syncNanos(Party node) {
+        double millis = 0;
+        for (Rule rule : rules) {
+            if (rule.kind() == Kind.SYNC && rule.covers(node, node)) {
+                millis = rule.amount();
+            }
+        }
+        return Math.round(millis * 1e6);
     }
 
     PathConditions route(Party sender, Party receiver) {

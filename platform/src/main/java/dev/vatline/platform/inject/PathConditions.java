@@ -11,6 +11,7 @@ record PathConditions(long delayNanos, long jitterNanos, double lossShare, boole
             case JITTER -> new PathConditions(delayNanos, nanos, lossShare, cut);
             case LOSS -> new PathConditions(delayNanos, jitterNanos, rule.amount() / 100, cut);
             case CUT -> new PathConditions(delayNanos, jitterNanos, lossShare, rule.amount() > 0);
+            case SYNC -> this;
         };
     }
 }

@@ -21,7 +21,9 @@ public record Rule(Kind kind, String from, String to, double amount) {
         /** The percentage of TCP segments that must be sent again. */
         LOSS(50),
         /** With an amount of 1, nothing gets through. */
-        CUT(1);
+        CUT(1),
+        /** Milliseconds that each sync takes on the first side's disks. It leaves traffic alone. */
+        SYNC(10_000);
 
         private final int most;
 
@@ -66,6 +68,7 @@ public record Rule(Kind kind, String from, String to, double amount) {
         return switch (kind) {
             case DELAY, JITTER -> number() + " ms " + kind.word() + " " + sides;
             case LOSS -> number() + "% loss " + sides;
+            case SYNC -> number() + " ms for each sync on " + from;
             case CUT -> (amount > 0 ? "a cut " : "no cut ") + sides;
         };
     }
