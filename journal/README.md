@@ -120,6 +120,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Switches](switches.md) | Which are off by default, and why |
 | [Test time](test-time.md) | Where the suite's time went, and what two cores cannot gain |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
+| [Timing a fault](timing-a-fault.md) | Which chains count, and how a run shows that its fault happened |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
 | [Baseline](baseline.md) | The first complete figures, and the tuning before them |
 | [Throughput](throughput.md) | What a batched call costs, and each attempt to lower it |

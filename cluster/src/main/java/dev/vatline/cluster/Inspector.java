@@ -17,6 +17,7 @@ import dev.vatline.platform.tls.Tls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +48,13 @@ public final class Inspector implements AutoCloseable {
             case AdminReply.Reports reports -> new Health(reports);
             case AdminReply other -> throw new IllegalStateException(reason(other));
         };
+    }
+
+    /** Empty if no node answers. */
+    public Optional<Health> look() {
+        return ask(new AdminRequest.Status()) instanceof AdminReply.Reports reports
+                ? Optional.of(new Health(reports))
+                : Optional.empty();
     }
 
     /** Looks again and again until the judge has no complaint, and returns those that are left when the time is up. */
@@ -99,6 +107,11 @@ public final class Inspector implements AutoCloseable {
             waiting.accept(trouble);
             Tools.sleep(POLL_MILLIS);
         }
+    }
+
+    /** Whether one node gets an answer from another now, over their own connection. A no takes two seconds. */
+    public boolean reaches(int from, int to) {
+        return ask(new AdminRequest.Sound(from, to)) instanceof AdminReply.RoundTrip;
     }
 
     /** Throws if the cluster does not make the change. */

@@ -185,6 +185,11 @@ public final class LocalCluster implements AutoCloseable {
         return ClientOptions.of(nodes.stream().map(LocalNode::address).toList(), files.authority(), files.token());
     }
 
+    /** One that asks this node alone, whatever becomes of the others. The caller closes it. */
+    public Inspector inspectorAt(LocalNode node) {
+        return new Inspector(ClientOptions.of(List.of(node.address()), files.authority(), files.token()));
+    }
+
     public Conditions conditions() {
         return ConditionsFile.read(files.conditions()).conditions();
     }

@@ -1,6 +1,5 @@
 package dev.vatline.bench.chain;
 
-import dev.vatline.bench.load.Mix;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -11,13 +10,13 @@ import java.util.function.IntUnaryOperator;
  * @param checksum what the calls must add to the checksums of their stations
  */
 record Chain(Station end, int endStation, long checksum) {
-    /** @param regionAfter for each step from zero, the region of the station that its call returns */
-    static Chain send(Plan plan, long id, Station first, int firstStation, IntUnaryOperator regionAfter) {
+    /** @param linkAt for each step from zero, the link that its call follows */
+    static Chain send(Plan plan, long id, Station first, int firstStation, IntUnaryOperator linkAt) {
         Station target = first;
         int station = firstStation;
         long checksum = 0;
         for (int step = 0; step < Plan.HOPS; step++) {
-            int link = plan.linkInto(regionAfter.applyAsInt(step), Mix.of(id, step));
+            int link = linkAt.applyAsInt(step);
             checksum += Plan.term(id, step, station);
             target = target.next(id, step, link);
             station = plan.follow(station, link);

@@ -16,18 +16,14 @@ public final class ChainBench {
     /** Three regions of three. A smaller cluster has one replica, and its figures say so. */
     private static final int REPLICATED_NODES = 9;
 
-    /** Where a chain's hops are. The caller is in none of those regions. */
+    /** Where a chain's hops are. */
     public enum Shape {
-        /** Every hop crosses between two regions. */
-        FAR(Plan.HOPS + 1),
-        /** Every hop goes to the next machine of one region. */
-        NEAR(2);
-
-        final int crossings;
-
-        Shape(int crossings) {
-            this.crossings = crossings;
-        }
+        /** Every hop crosses between two regions that the caller is not in. */
+        FAR,
+        /** Every hop goes to the next machine of one distant region. */
+        NEAR,
+        /** Every hop goes to a random machine of any region, so each chain has its own floor. */
+        MIXED
     }
 
     /** What else the cluster is doing. */
@@ -42,6 +38,7 @@ public final class ChainBench {
      * @param scale multiplies the peak load
      * @param chainsPerSecond how many each generator times
      * @param callByCall whether each call is a request of its own, with a result that the client keeps
+     * @param keyed whether each chain has an idempotency key, in a named session
      * @param delayMillis between regions, one way
      */
     public record Settings(
@@ -51,6 +48,7 @@ public final class ChainBench {
             int vatsPerNode,
             double chainsPerSecond,
             boolean callByCall,
+            boolean keyed,
             double delayMillis,
             Duration warmUp,
             Duration length,
@@ -58,6 +56,8 @@ public final class ChainBench {
 
     /** One generator's part in a run. They are numbered from zero. */
     public record Share(String run, int generator, int generators) {
+        static final Share ALONE = new Share("local", 0, 1);
+
         public Share {
             if (!run.matches("[A-Za-z0-9._-]{1,64}")) {
                 throw new IllegalArgumentException("a run's name has 1 to 64 letters, digits, dots and dashes");
@@ -98,9 +98,8 @@ public final class ChainBench {
         plan = plan.runningAhead(runsAhead);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
-                Client client =
-                        Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
-            Generator generator = new Generator(client, settings, new Share("local", 0, 1), progress);
+                Client client = connect(cluster.clientOptions(cluster.regions().getFirst()), settings, Share.ALONE)) {
+            Generator generator = new Generator(client, settings, Share.ALONE, progress);
             Figures figures = Nodes.whileAlive(cluster, client, () -> generator.run(cluster.operatorOptions()));
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }
@@ -108,11 +107,15 @@ public final class ChainBench {
 
     /** Plays one generator's part on a running cluster, and returns the figures of all generators together. */
     public static Figures runOn(ClientOptions cluster, Settings settings, Share share, Consumer<String> progress) {
-        try (Client client = Client.connect(cluster)) {
+        try (Client client = connect(cluster, settings, share)) {
             Generator generator = new Generator(client, settings, share, progress);
             Figures figures = generator.run(cluster);
             generator.cleanUp();
             return figures;
         }
+    }
+
+    static Client connect(ClientOptions cluster, Settings settings, Share share) {
+        return Client.connect(settings.keyed ? cluster.named("bench-" + share.run + "-" + share.generator) : cluster);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
  * Each timed chain, by when it should have started. This shows what a fault cost and when that ended. Times are those of
@@ -24,10 +25,12 @@ public final class ChainLog {
         private static final long FAILED = Long.MAX_VALUE;
 
         private final long startNanos;
+        private final long floorNanos;
         private volatile long tookNanos = UNDER_WAY;
 
-        private Entry(long startNanos) {
+        private Entry(long startNanos, long floorNanos) {
             this.startNanos = startNanos;
+            this.floorNanos = floorNanos;
         }
 
         void ended(long nanos) {
@@ -42,18 +45,27 @@ public final class ChainLog {
             long took = tookNanos;
             return took == UNDER_WAY ? System.nanoTime() - startNanos : took;
         }
+
+        long nanosOverFloor() {
+            return nanos() - floorNanos;
+        }
     }
 
     private final List<Entry> entries = new ArrayList<>();
 
-    synchronized Entry start(long scheduledNanos) {
-        entries.add(new Entry(scheduledNanos));
+    synchronized Entry start(long scheduledNanos, long floorNanos) {
+        entries.add(new Entry(scheduledNanos, floorNanos));
         return entries.getLast();
     }
 
     /** The times of the chains that started in this period. */
     public synchronized Latencies between(long fromNanos, long toNanos) {
-        return timesOf(entries.subList(indexAt(fromNanos), indexAt(toNanos)));
+        return timesOf(entries.subList(indexAt(fromNanos), indexAt(toNanos)), Entry::nanos);
+    }
+
+    /** As {@link #between}, less each chain's own floor. */
+    public synchronized Latencies overFloorBetween(long fromNanos, long toNanos) {
+        return timesOf(entries.subList(indexAt(fromNanos), indexAt(toNanos)), Entry::nanosOverFloor);
     }
 
     /**
@@ -83,7 +95,11 @@ public final class ChainLog {
     }
 
     synchronized Latencies all() {
-        return timesOf(entries);
+        return timesOf(entries, Entry::nanos);
+    }
+
+    synchronized Latencies allOverFloor() {
+        return timesOf(entries, Entry::nanosOverFloor);
     }
 
     synchronized List<String> lines() {
@@ -91,7 +107,7 @@ public final class ChainLog {
         for (int first = 0, end; first < entries.size(); first = end) {
             long seconds = lines.size() * LINE_SECONDS;
             end = indexAt(entries.getFirst().startNanos + TimeUnit.SECONDS.toNanos(seconds + LINE_SECONDS));
-            Latencies times = timesOf(entries.subList(first, end));
+            Latencies times = timesOf(entries.subList(first, end), Entry::nanos);
             lines.add(String.format(
                     Locale.ROOT,
                     "chains from %3d s: median %.0f ms, worst %.0f ms",
@@ -102,9 +118,9 @@ public final class ChainLog {
         return lines;
     }
 
-    private static Latencies timesOf(List<Entry> chains) {
+    private static Latencies timesOf(List<Entry> chains, ToLongFunction<Entry> nanos) {
         Latencies times = new Latencies();
-        chains.forEach(chain -> times.record(chain.nanos()));
+        chains.forEach(chain -> times.record(nanos.applyAsLong(chain)));
         return times;
     }
 

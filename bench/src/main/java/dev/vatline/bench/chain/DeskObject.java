@@ -140,7 +140,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
                         id,
                         account.station,
                         account.number,
-                        step -> Mix.below(plan.regions(), Mix.of(id, step, -1)));
+                        step -> plan.linkInto(Mix.below(plan.regions(), Mix.of(id, step, -1)), Mix.of(id, step)));
                 checksum += chain.checksum();
                 after(chain.end()).chainEnded(chain.end());
             }

@@ -55,7 +55,8 @@ final class Generator {
         this.settings = settings;
         this.share = share;
         this.progress = progress;
-        layout = new Layout(client.clusterMap(), share.run(), settings.seed(), settings.vatsPerNode());
+        layout =
+                new Layout(client.clusterMap(), share.run(), settings.seed(), settings.vatsPerNode(), settings.shape());
         numbers = IntStream.range(0, layout.stations.size())
                 .filter(rank -> rank % share.generators() == share.generator())
                 .mapToObj(layout.stations::get)
@@ -90,12 +91,16 @@ final class Generator {
             figures.put("capacity_scale", capacityScale).put("scale", scale);
             return scale;
         });
+        var first = sample();
         stopwatch.run(settings.warmUp(), false);
         var played = CompletableFuture.runAsync(
                 () -> script.accept(stopwatch.chains, figures),
                 Thread.ofPlatform().daemon()::start);
         stopwatch.runUntil(played::isDone);
         played.join();
+        Sample last = sample().join();
+        figures.put("vat_calls_per_s", last.callsPerSecondSince(first.join()))
+                .put("unresolved_promises", (double) last.ledger.held());
         check(finish(stopwatch), figures);
         return figures;
     }
@@ -139,9 +144,12 @@ final class Generator {
                         ledger,
                         last.join().callsPerSecondSince(first.join()),
                         last.join().ledger.held(),
-                        List.of(stopwatch.chains.all().encode(), stopwatch.laterCalls.encode()),
+                        List.of(
+                                stopwatch.chains.all().encode(),
+                                stopwatch.laterCalls.encode(),
+                                stopwatch.chains.allOverFloor().encode()),
                         costs.figures(layout.nodes)));
-        return merge(reports);
+        return merge(reports, stopwatch.commonFloorMillis());
     }
 
     /** Ends this generator's vats. The last meeting keeps the board until everyone has read it. */
@@ -266,22 +274,24 @@ final class Generator {
         return Results.each(client, desks, Desk::ledger).stream().reduce(Ledger.EMPTY, Ledger::plus);
     }
 
-    private Figures merge(List<Board.Report> reports) {
+    private Figures merge(List<Board.Report> reports, OptionalDouble floorMillis) {
         Latencies chains = new Latencies();
         Latencies laterCalls = new Latencies();
+        Latencies overFloor = new Latencies();
         for (Board.Report report : reports) {
             chains.merge(report.histograms().get(0));
             laterCalls.merge(report.histograms().get(1));
+            overFloor.merge(report.histograms().get(2));
         }
         Ledger total = reports.stream().map(Board.Report::ledger).reduce(Ledger.EMPTY, Ledger::plus);
-        double floorMillis = settings.shape().crossings * settings.delayMillis();
-        Figures figures = new Figures()
-                .put("chains", (double) chains.count())
-                .put("floor_ms", floorMillis)
-                .put("p50_ms", chains.millisAt(50))
+        Figures figures = new Figures().put("chains", (double) chains.count());
+        floorMillis.ifPresent(
+                floor -> figures.put("floor_ms", floor).put("p99_over_floor", chains.millisAt(99) / floor));
+        figures.put("p50_ms", chains.millisAt(50))
                 .put("p99_ms", chains.millisAt(99))
                 .put("worst_ms", chains.millisAt(100))
-                .put("p99_over_floor", chains.millisAt(99) / floorMillis)
+                .put("p50_over_floor_ms", overFloor.millisAt(50))
+                .put("p99_over_floor_ms", overFloor.millisAt(99))
                 .put("later_call_ms", laterCalls.millisAt(50))
                 .put("nodes", layout.nodes)
                 .put("replicas", client.clusterMap().kernel(0).replicas().size())

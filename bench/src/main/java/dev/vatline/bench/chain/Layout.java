@@ -20,7 +20,7 @@ final class Layout {
 
     private final List<List<ClusterMap.Seat>> seats;
 
-    Layout(ClusterMap map, String run, long seed, int vatsPerNode) {
+    Layout(ClusterMap map, String run, long seed, int vatsPerNode, ChainBench.Shape shape) {
         regions = map.regions();
         if (regions.size() < 3) {
             throw new IllegalArgumentException("chains need a cluster in three regions, not " + regions);
@@ -30,7 +30,8 @@ final class Layout {
                 .count();
         seats = regions.stream().map(region -> seatsNodeByNode(map, region)).toList();
         int perKernel = Math.ceilDiv(vatsPerNode * nodes, map.kernels().size());
-        plan = new Plan(run, seed, seats.stream().map(List::size).toList(), perKernel);
+        int freeLinks = shape == ChainBench.Shape.MIXED ? regions.size() * Plan.LINKS_PER_REGION : 0;
+        plan = new Plan(run, seed, seats.stream().map(List::size).toList(), perKernel, freeLinks);
         for (int index = 0; stations.size() < perKernel * map.kernels().size(); index++) {
             for (int region = 0; region < regions.size(); region++) {
                 if (index < plan.stationsIn(region)) {

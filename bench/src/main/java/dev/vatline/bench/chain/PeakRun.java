@@ -16,7 +16,7 @@ public final class PeakRun {
     /** Between regions, one way. */
     public static final double DELAY_MILLIS = 40;
 
-    private static final ChainBench.Share SHARE = new ChainBench.Share("local", 0, 1);
+    private static final ChainBench.Share SHARE = ChainBench.Share.ALONE;
     private static final int VATS_PER_NODE = 50;
     private static final double CHAINS_PER_SECOND = 20;
 
@@ -24,12 +24,18 @@ public final class PeakRun {
 
     /** The usual settings: far chains beside this multiple of the peak. */
     public static ChainBench.Settings farChains(double scale, Duration warmUp, Duration length, long seed) {
+        return chains(ChainBench.Shape.FAR, scale, warmUp, length, seed);
+    }
+
+    public static ChainBench.Settings chains(
+            ChainBench.Shape shape, double scale, Duration warmUp, Duration length, long seed) {
         return new ChainBench.Settings(
-                ChainBench.Shape.FAR,
+                shape,
                 ChainBench.Load.PEAK,
                 scale,
                 VATS_PER_NODE,
                 CHAINS_PER_SECOND,
+                false,
                 false,
                 DELAY_MILLIS,
                 warmUp,
@@ -75,7 +81,7 @@ public final class PeakRun {
 
     /** Moves the most popular third of a {@link #movable} run's vats into the first kernel of their regions. */
     public static void crowd(Client client) {
-        Layout layout = new Layout(client.clusterMap(), SHARE.run(), 0, VATS_PER_NODE);
+        Layout layout = new Layout(client.clusterMap(), SHARE.run(), 0, VATS_PER_NODE, ChainBench.Shape.FAR);
         Plan plan = layout.plan;
         Results.each(
                 client,
@@ -95,7 +101,7 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        try (Client client = Client.connect(cluster.clientOptions(region))) {
+        try (Client client = ChainBench.connect(cluster.clientOptions(region), settings, SHARE)) {
             Figures figures = new Generator(client, settings, SHARE, progress).run(isMovable, share, script);
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }

@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param run tells this run's vats from any other's
  * @param kernels how many each region has
+ * @param freeLinks how many more links each station has, to stations anywhere. They come last, and the load uses none.
  */
-record Plan(String run, long seed, List<Integer> kernels, int stationsPerKernel) {
+record Plan(String run, long seed, List<Integer> kernels, int stationsPerKernel, int freeLinks) {
     static final int HOPS = 10;
 
     /** How many links each station has into each region. */
@@ -51,11 +52,16 @@ record Plan(String run, long seed, List<Integer> kernels, int stationsPerKernel)
         return region * LINKS_PER_REGION + Mix.below(LINKS_PER_REGION, random);
     }
 
-    /** Within a region a link leads to the next kernel, so that a chain visits as many machines as there are. */
+    int freeLink(long random) {
+        return links() + Mix.below(freeLinks, random);
+    }
+
+    /** Within a region, a link that is not free leads to the next kernel, so that a chain visits as many machines as there are. */
     int follow(int station, int link) {
-        int region = link / LINKS_PER_REGION;
+        boolean isFree = link >= links();
+        int region = isFree ? link % regions() : link / LINKS_PER_REGION;
         long random = Mix.of(seed, station, link);
-        if (region != regionOf(station)) {
+        if (isFree || region != regionOf(station)) {
             return station(region, Mix.below(stationsIn(region), random));
         }
         int count = kernels.get(region);

@@ -43,7 +43,7 @@ final class StationVat extends Durable<StationSteps> implements Station, Station
     @Override
     public Desk open(List<Integer> accountNumbers) {
         Plan plan = plan();
-        List<Station> neighbours = IntStream.range(0, plan.links())
+        List<Station> neighbours = IntStream.range(0, plan.links() + plan.freeLinks())
                 .mapToObj(link -> directory().lookup(plan.nameOf(plan.follow(number, link)), Station.class))
                 .toList();
         List<Station> accounts = accountNumbers.stream()

@@ -9,12 +9,13 @@ import dev.vatline.client.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,9 @@ final class Stopwatch {
 
     private final Client client;
     private final Plan plan;
+    private final Itinerary itinerary;
     private final ChainBench.Settings settings;
     private final Consumer<String> progress;
-    private final IntUnaryOperator regionAfter;
     private final List<Integer> firstNumbers;
     private final List<Station> firstStations;
     private final long seed;
@@ -49,14 +50,9 @@ final class Stopwatch {
         seed = Mix.of(settings.seed(), -1, generator);
         int home = layout.regions.indexOf(
                 client.clusterMap().kernel(client.kernel()).region());
-        int first = (home + 1) % plan.regions();
-        int second = (home + 2) % plan.regions();
-        regionAfter = switch (settings.shape()) {
-            case FAR -> step -> step % 2 == 0 ? second : first;
-            case NEAR -> _ -> first;
-        };
+        itinerary = new Itinerary(plan, settings.shape(), home);
         firstNumbers = IntStream.range(0, FIRST_STATIONS)
-                .mapToObj(draw -> layout.accountIn(first, Mix.of(seed, draw)))
+                .mapToObj(draw -> layout.accountIn(itinerary.firstRegion(draw), Mix.of(seed, draw)))
                 .toList();
         firstStations = Results.each(
                 client, firstNumbers, number -> Promise.of(client.lookup(plan.nameOf(number), Station.class)));
@@ -82,18 +78,30 @@ final class Stopwatch {
         return new Ledger(checksum, 0, 0, 0, wrong.get() + open.get());
     }
 
+    /** Empty if the chains do not all have the same. */
+    OptionalDouble commonFloorMillis() {
+        return settings.shape() == ChainBench.Shape.MIXED
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(floorMillis(0, 0));
+    }
+
+    private double floorMillis(long id, int slot) {
+        return itinerary.crossings(id, firstNumbers.get(slot)) * settings.delayMillis();
+    }
+
     private void start(long scheduledNanos, boolean timed) {
         long id = Mix.of(seed, ~sent++);
         int slot = Mix.below(FIRST_STATIONS, id);
         List<Chain> made = new ArrayList<>(1);
         Supplier<Station> calls = () -> {
-            made.add(Chain.send(plan, id, firstStations.get(slot), firstNumbers.get(slot), regionAfter));
+            made.add(Chain.send(
+                    plan, id, firstStations.get(slot), firstNumbers.get(slot), step -> itinerary.link(id, step)));
             return made.getFirst().end();
         };
-        Station end = settings.callByCall() ? calls.get() : client.together(calls);
+        Station end = send(id, calls);
         int expected = made.getFirst().endStation();
         checksum += made.getFirst().checksum();
-        ChainLog.Entry entry = timed ? chains.start(scheduledNanos) : null;
+        ChainLog.Entry entry = timed ? chains.start(scheduledNanos, Math.round(floorMillis(id, slot) * 1e6)) : null;
         open.incrementAndGet();
         var _ = inTime(client.future(end))
                 .thenCompose(station -> callAgain(station, expected, entry))
@@ -103,6 +111,13 @@ final class Stopwatch {
                     }
                     open.decrementAndGet();
                 });
+    }
+
+    private Station send(long id, Supplier<Station> calls) {
+        if (settings.keyed()) {
+            return client.once(new UUID(id, Mix.of(seed, id)).toString(), calls);
+        }
+        return settings.callByCall() ? calls.get() : client.together(calls);
     }
 
     /** The later call asks the returned reference who it is, and only the right answer makes the chain count. */

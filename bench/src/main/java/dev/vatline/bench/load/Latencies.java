@@ -1,6 +1,7 @@
 package dev.vatline.bench.load;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.DataFormatException;
@@ -26,6 +27,11 @@ public final class Latencies {
 
     public synchronized long count() {
         return micros.getTotalCount();
+    }
+
+    /** Those that failed are among them. */
+    public synchronized long countOver(Duration limit) {
+        return micros.getCountBetweenValues(micros.nextNonEquivalentValue(limit.toNanos() / 1000), FOR_EVER_MICROS);
     }
 
     /** Infinite if that operation failed, or if there were none. */

@@ -1,17 +1,14 @@
 package dev.vatline.bench.recover;
 
 import dev.vatline.bench.load.OpenLoop;
+import dev.vatline.bench.load.Terms;
 import dev.vatline.cluster.Inspector;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 
@@ -26,17 +23,15 @@ final class NodeWatch implements AutoCloseable {
      */
     private record Reading(long nanos, long turns, boolean isReady, boolean isLeading) {}
 
-    private final int nodes;
     private final int node;
     private final Inspector inspector;
     private final List<Reading> readings = new ArrayList<>();
-    private final Map<Integer, LongSummaryStatistics> terms = new HashMap<>();
+    private final Terms terms = new Terms();
     private volatile boolean isClosed;
     private long turns;
     private long reportedTurns;
 
     NodeWatch(LocalCluster cluster, LocalNode watched) {
-        nodes = cluster.nodes().size();
         node = cluster.nodes().indexOf(watched);
         inspector = new Inspector(cluster.operatorOptions());
         Thread.ofPlatform().name("node-watch").daemon().start(this::watch);
@@ -66,11 +61,8 @@ final class NodeWatch implements AutoCloseable {
                 .findFirst();
     }
 
-    /** The terms that kernels have begun, those of hand-overs included. */
-    synchronized long elections() {
-        return terms.values().stream()
-                .mapToLong(seen -> seen.getMax() - seen.getMin())
-                .sum();
+    long elections() {
+        return terms.elections();
     }
 
     @Override
@@ -82,22 +74,13 @@ final class NodeWatch implements AutoCloseable {
     private void watch() {
         while (!isClosed) {
             long askedNanos = System.nanoTime();
-            var _ = inspector.await(Duration.ZERO, health -> {
-                note(health);
-                return List.of();
-            });
+            inspector.look().ifPresent(this::note);
             OpenLoop.sleepUntil(askedNanos + GAP_NANOS);
         }
     }
 
     private synchronized void note(Health health) {
-        for (int kernel = 0; kernel < nodes; kernel++) {
-            Health.Lead lead = health.lead(kernel);
-            if (lead != null) {
-                terms.computeIfAbsent(kernel, _ -> new LongSummaryStatistics())
-                        .accept(lead.report().term());
-            }
-        }
+        terms.note(health);
         NodeReport report = health.node(node);
         if (report != null) {
             long reported = report.vitals().turns();

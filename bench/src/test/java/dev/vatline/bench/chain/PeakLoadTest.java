@@ -37,7 +37,7 @@ class PeakLoadTest {
 
     @Test
     void aNearChainVisitsTenKernels() {
-        Plan plan = new Plan("test", 3, List.of(12, 12, 12), 50);
+        Plan plan = new Plan("test", 3, List.of(12, 12, 12), 50, 0);
         List<Integer> path = IntStream.iterate(plan.station(1, 77), at -> plan.follow(at, plan.linkInto(1, at)))
                 .limit(Plan.HOPS)
                 .boxed()
@@ -52,7 +52,7 @@ class PeakLoadTest {
         World world = World.plan().seed(5).nodesPerRegion(1).replicas(1).start();
         Client client = world.client("east");
         BENCH.deploy(client);
-        Plan plan = new Plan("test", 5, List.of(1, 1, 1), 3);
+        Plan plan = new Plan("test", 5, List.of(1, 1, 1), 3, 0);
         List<Integer> numbers = IntStream.range(0, 9).boxed().toList();
         List<Station> stations = Results.each(
                 client,

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             CallsCommand.class,
             PromisesCommand.class,
             OverloadCommand.class,
+            FaultCommand.class,
             RecoverCommand.class,
             BalanceCommand.class,
             MoveBenchCommand.class,

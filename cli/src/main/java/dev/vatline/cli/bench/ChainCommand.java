@@ -20,8 +20,9 @@ import picocli.CommandLine.Option;
 final class ChainCommand extends Benchmark {
     @Option(
             names = "--shape",
-            paramLabel = "far|near",
-            description = "far: every hop crosses regions. near: all hops are in one distant region.")
+            paramLabel = "far|near|mixed",
+            description = "far: every hop crosses regions. near: all hops are in one distant region."
+                    + " mixed: each goes to a random node of any region.")
     private ChainBench.Shape shape = ChainBench.Shape.FAR;
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
@@ -60,6 +61,9 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--call-by-call", description = "Send each call as its own request, and keep its result.")
     private boolean callByCall;
 
+    @Option(names = "--keyed", description = "Send each chain with an idempotency key, in a named session.")
+    private boolean keyed;
+
     @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
     private int seconds = 20;
 
@@ -90,6 +94,7 @@ final class ChainCommand extends Benchmark {
         requireWithin("--delay", delayMillis, 0, 10_000);
         requireWithin("--loss", lossPercent, 0, 50);
         require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
+        require(!keyed || !callByCall, "a key is for one request, so --keyed cannot go with --call-by-call");
         var settings = new ChainBench.Settings(
                 shape,
                 load,
@@ -97,6 +102,7 @@ final class ChainCommand extends Benchmark {
                 vatsPerNode,
                 rate,
                 callByCall,
+                keyed,
                 delayMillis,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(seconds),

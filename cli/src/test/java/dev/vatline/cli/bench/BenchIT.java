@@ -2,6 +2,7 @@ package dev.vatline.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.bench.fault.Mishap;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -42,6 +45,38 @@ class BenchIT {
                 .isBetween(440.0, figures.get("p99_ms").asDouble());
         assertThat(figures.get("later_call_ms").asDouble()).isGreaterThanOrEqualTo(80);
         assertThat(figures.get("entries_after").asInt()).isZero();
+    }
+
+    @Test
+    void mixedChainsAreNoFasterThanTheirOwnFloors() throws Exception {
+        JsonNode figures = figures(start("chain --shape mixed --nodes 3 --seconds 2 --warm-up 0"));
+
+        assertThat(figures.get("chains").asInt()).isEqualTo(40);
+        assertThat(figures.get("p50_over_floor_ms").asDouble())
+                .isPositive()
+                .isLessThan(figures.get("p50_ms").asDouble())
+                .isLessThanOrEqualTo(figures.get("p99_over_floor_ms").asDouble());
+    }
+
+    @Test
+    void keyedChainsAreAnsweredAndLeaveNoEntries() throws Exception {
+        JsonNode figures = figures(start("chain --keyed --nodes 3 --seconds 1 --warm-up 0"));
+
+        assertThat(figures.get("chains").asInt()).isEqualTo(20);
+        assertThat(figures.get("entries_after").asInt()).isZero();
+    }
+
+    /** Each run also fails unless it shows that its fault took hold. */
+    @ParameterizedTest
+    @EnumSource
+    void chainsAreTimedThroughEachFault(Mishap mishap) throws Exception {
+        JsonNode figures = figures(start("fault %s --spread --nodes %d --scale 0.1 --warm-up 0 --seconds 2"
+                .formatted(mishap, mishap == Mishap.PAIR ? 6 : 3)));
+
+        assertThat(figures.get("chains").asInt()).isGreaterThanOrEqualTo(79);
+        assertThat(figures.get("worst_over_floor_ms").asDouble()).isPositive().isFinite();
+        assertThat(figures.get("vat_calls_per_s").asDouble()).isPositive();
+        assertThat(figures.propertyNames()).contains("slow_chains", "elections", "lead_moved_s");
     }
 
     @Test

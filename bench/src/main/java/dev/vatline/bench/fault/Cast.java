@@ -1,0 +1,34 @@
+package dev.vatline.bench.fault;
+
+import dev.vatline.bench.load.Results;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The nodes that have a part in a fault.
+ *
+ * @param victim leads the busiest account
+ * @param neighbour is where chains go next within the victim's region, if that has another node
+ * @param witness is asked for the status. It is in that region if it can be, since a cut hides the victim from others.
+ */
+record Cast(LocalNode victim, LocalNode neighbour, LocalNode witness) {
+    /** The most popular account is in the first kernel. */
+    static final int HOT_KERNEL = 0;
+
+    /** By who leads what now, since the balancer may have moved leads while the load warmed up. */
+    static Cast of(LocalCluster cluster) {
+        cluster.awaitServing(Results.PATIENCE);
+        LocalNode victim = cluster.leaderOf(HOT_KERNEL);
+        List<LocalNode> region = cluster.nodesIn(victim.region());
+        List<LocalNode> next = Stream.of(cluster.leaderOf(HOT_KERNEL + 1))
+                .filter(region::contains)
+                .toList();
+        List<LocalNode> nearest = Stream.of(List.of(victim), next, region, cluster.nodes())
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        return new Cast(victim, nearest.get(1), nearest.get(2));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.vatline.cli.bench;
+
+import dev.vatline.bench.chain.ChainBench;
+import dev.vatline.bench.chain.PeakRun;
+import dev.vatline.bench.fault.FaultBench;
+import dev.vatline.bench.fault.Mishap;
+import dev.vatline.bench.load.Figures;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.platform.inject.Conditions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "fault", description = "Time the worst chain while one fault lasts, under the peak load.")
+final class FaultCommand extends Benchmark {
+    /** A chain that waits for two minutes counts as failed, so a fault must end well before that. */
+    private static final int MOST_SECONDS = 90;
+
+    @Parameters(
+            paramLabel = "FAULT",
+            description = {
+                "What befalls the leader of the busiest account:",
+                "kill: its process dies.",
+                "pause: its machine goes silent.",
+                "slow-disk: each sync takes 300 ms.",
+                "slow-node: it runs at half speed.",
+                "restart-all: every node restarts in turn.",
+                "uplink: it reaches only its own region.",
+                "pair: it and a neighbour lose each other."
+            })
+    private Mishap mishap = Mishap.KILL;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
+    private int nodes = 9;
+
+    @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
+    private boolean spread;
+
+    @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
+    private boolean runAhead;
+
+    @Option(
+            names = "--shape",
+            paramLabel = "far|near|mixed",
+            description = "Of the timed chains. By default near for pair, and otherwise far.")
+    private ChainBench.@Nullable Shape shape;
+
+    @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the peak load.")
+    private double scale = 1;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long the fault lasts, at least.")
+    private int seconds = 30;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "How long to run before measuring.")
+    private int warmUpSeconds = 40;
+
+    @Override
+    Figures measure() {
+        int leastPerRegion = !spread ? 3 : mishap == Mishap.PAIR ? 2 : 1;
+        requireWithin("--nodes", nodes, 3L * leastPerRegion, ClusterPlan.MOST_NODES);
+        requireWithin("--seconds", seconds, 1, MOST_SECONDS);
+        requireWithin("--warm-up", warmUpSeconds, 0, 3600);
+        require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
+        var settings = new FaultBench.Settings(
+                mishap,
+                shape == null ? mishap.usualShape() : shape,
+                scale,
+                Duration.ofSeconds(warmUpSeconds),
+                Duration.ofSeconds(seconds),
+                seed);
+        ClusterPlan plan = ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
+                .replicas(3)
+                .spread(spread)
+                .runningAhead(runAhead)
+                .javaOptions(javaOptions);
+        return FaultBench.run(settings, plan, this::tell);
+    }
+}
