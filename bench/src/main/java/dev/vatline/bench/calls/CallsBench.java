@@ -14,8 +14,11 @@ import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -34,7 +37,26 @@ public final class CallsBench {
     /** Who makes the calls. */
     public enum Source {
         VATS,
-        CLIENT
+        /** The Java client. */
+        CLIENT,
+        /** The Java client in a named session, with an idempotency key for each call. */
+        ONCE,
+        POST,
+        KEYED_POST,
+        WEBSOCKET;
+
+        public boolean isPost() {
+            return this == POST || this == KEYED_POST;
+        }
+
+        boolean isWeb() {
+            return isPost() || this == WEBSOCKET;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     /**
@@ -75,22 +97,39 @@ public final class CallsBench {
                 .javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
-                Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
+                Client client = Client.connect(cluster.clientOptions("eu")
+                        .onKernel(0)
+                        .named(settings.source == Source.ONCE ? "bench" : null))) {
             BENCH.deploy(client);
             Figures figures = Nodes.whileAlive(
-                    cluster,
-                    client,
-                    () -> new CallsBench(settings, client, progress).measure(() -> Nodes.cpuNanos(cluster)));
+                    cluster, client, () -> new CallsBench(settings, client, progress).measure(cluster));
             Nodes.checkAtRest(cluster, figures);
             return figures;
         }
     }
 
-    private Figures measure(LongSupplier cpuNanos) {
-        List<Counter> counters = makeCounters();
+    private Figures measure(LocalCluster cluster) {
+        List<String> vats = IntStream.range(0, settings.kernelsPerNode)
+                .mapToObj(number -> "counters-" + number)
+                .toList();
+        List<CounterRack> racks = makeRacks(vats);
+        IntFunction<CounterRack> rackOf = key -> racks.get(key % racks.size());
+        List<Integer> keys = IntStream.range(0, settings.objects).boxed().toList();
+        List<Counter> counters =
+                Results.each(client, keys, key -> Promise.of(rackOf.apply(key).newCounter()));
+        Supplier<List<Long>> counts = () -> settings.source.isWeb()
+                ? Results.each(client, keys, key -> rackOf.apply(key).count(key))
+                : Results.each(client, counters, Counter::count);
+        try (WayIn way = WayIn.open(settings, cluster, client, vats, counters)) {
+            return measure(counters, way, counts, () -> Nodes.cpuNanos(cluster));
+        }
+    }
+
+    private Figures measure(List<Counter> counters, WayIn way, Supplier<List<Long>> counts, LongSupplier cpuNanos) {
         int count = Math.min(settings.inFlight, MOST_CALLERS);
         List<Integer> numbers = IntStream.range(0, count).boxed().toList();
-        List<Caller> callers = numbers.stream().map(this::makeCaller).toList();
+        List<Caller> callers =
+                numbers.stream().map(number -> makeCaller(number, way)).toList();
         counters.stream()
                 .gather(Gatherers.windowFixed(COUNTERS_PER_TURN))
                 .forEach(some -> Results.each(client, callers, caller -> caller.meet(some)));
@@ -118,13 +157,13 @@ public final class CallsBench {
                 .put("p99_ms", latencies.millisAt(99))
                 .put("calls", (double) calls)
                 .put("timed_calls", (double) latencies.count());
-        if (settings.source == Source.CLIENT) {
+        if (settings.source != Source.VATS) {
             figures.put("client_cpu_us_per_call", (last.ownCpuNanos - first.ownCpuNanos) / 1e3 / calls);
         }
         figures.check(calls > 0, "no call was answered");
         Tally tally = new Tally(settings.objects);
         numbers.forEach(number -> tally.add(seedOf(number), finals.get(number)));
-        tally.check(Results.each(client, counters, Counter::count), figures);
+        tally.check(counts.get(), figures);
         return figures;
     }
 
@@ -140,25 +179,20 @@ public final class CallsBench {
                 STALL);
     }
 
-    /** One vat in each kernel of the second node, with the counters dealt out among them. */
-    private List<Counter> makeCounters() {
-        int kernels = settings.kernelsPerNode;
-        List<Counter> vats = IntStream.range(0, kernels)
+    /** One vat in each kernel of the second node. */
+    private List<CounterRack> makeRacks(List<String> names) {
+        return IntStream.range(0, names.size())
                 .mapToObj(number -> client.create(
-                        "counters-" + number,
-                        Counter.class,
-                        BENCH.blueprint(Counter.Saved.class).onKernel(kernels + number)))
+                        names.get(number),
+                        CounterRack.class,
+                        BENCH.blueprint(CounterRack.Saved.class).onKernel(names.size() + number)))
                 .toList();
-        return Results.each(
-                client,
-                IntStream.range(0, settings.objects).boxed().toList(),
-                key -> Promise.of(vats.get(key % kernels).sibling()));
     }
 
-    private Caller makeCaller(int number) {
+    private Caller makeCaller(int number, WayIn way) {
         int stride = Math.max(1, settings.inFlight / MOST_SAMPLES_IN_FLIGHT);
         return switch (settings.source) {
-            case CLIENT -> new ClientCaller(client, seedOf(number), stride);
+            case CLIENT, ONCE, POST, KEYED_POST, WEBSOCKET -> new ClientCaller(way, seedOf(number), stride, progress);
             case VATS ->
                 client.await(
                         client.create(

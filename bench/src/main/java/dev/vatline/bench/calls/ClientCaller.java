@@ -1,21 +1,20 @@
 package dev.vatline.bench.calls;
 
 import dev.vatline.api.Promise;
-import dev.vatline.client.Client;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A caller outside the cluster, which measures the Java client. Each answer's callback sends the next call. */
+/** A caller outside the cluster. Each answer's callback sends the next call. */
 final class ClientCaller implements Caller {
-    private final Client client;
+    private final WayIn way;
+    private final Consumer<String> progress;
     private final long seed;
     private final int stride;
-    private final byte[] payload = new byte[Counter.PAYLOAD_BYTES];
     private final Map<Long, Long> latencies = new TreeMap<>();
-    private final List<Counter> counters = new ArrayList<>();
+    private int counters;
     private boolean running;
     private boolean measuring;
     private boolean sending;
@@ -25,15 +24,16 @@ final class ClientCaller implements Caller {
     private long failed;
     private long checksum;
 
-    ClientCaller(Client client, long seed, int stride) {
-        this.client = client;
+    ClientCaller(WayIn way, long seed, int stride, Consumer<String> progress) {
+        this.way = way;
+        this.progress = progress;
         this.seed = seed;
         this.stride = stride;
     }
 
     @Override
     public synchronized Promise<Void> meet(List<Counter> targets) {
-        counters.addAll(targets);
+        counters += targets.size();
         return Promise.done();
     }
 
@@ -71,17 +71,20 @@ final class ClientCaller implements Caller {
         sending = true;
         for (; owed > 0 && running; owed--) {
             long sentNanos = measuring && sent % stride == 0 ? System.nanoTime() : 0;
-            int key = CallMath.key(seed, sent++, counters.size());
-            var _ = client.future(counters.get(key).increment(payload))
-                    .whenComplete((count, _) -> answered(count, key, sentNanos));
+            int key = CallMath.key(seed, sent++, counters);
+            var _ = way.increment()
+                    .apply(key)
+                    .whenComplete((count, failure) -> answered(count, failure, key, sentNanos));
         }
         sending = false;
     }
 
-    private synchronized void answered(@Nullable Long count, int key, long sentNanos) {
+    private synchronized void answered(@Nullable Long count, @Nullable Throwable failure, int key, long sentNanos) {
         answered++;
         if (count == null) {
-            failed++;
+            if (failed++ == 0) {
+                progress.accept("a call failed: " + failure);
+            }
             running = false;
         } else {
             checksum += CallMath.term(key, count);

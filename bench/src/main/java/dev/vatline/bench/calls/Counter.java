@@ -23,9 +23,7 @@ public interface Counter extends Remote {
 
         @Override
         public Promise<Long> increment(byte[] payload) {
-            if (payload.length != PAYLOAD_BYTES) {
-                throw new Refusal("the payload has " + payload.length + " bytes");
-            }
+            check(payload);
             return Promise.of(++count);
         }
 
@@ -37,6 +35,12 @@ public interface Counter extends Remote {
         @Override
         public Counter sibling() {
             return new Saved();
+        }
+
+        static void check(byte[] payload) {
+            if (payload.length != PAYLOAD_BYTES) {
+                throw new Refusal("the payload has " + payload.length + " bytes");
+            }
         }
     }
 }

@@ -23,15 +23,21 @@ public final class Results {
     /** Makes a call for each item, a few hundred at a time, and returns their values in order. */
     public static <I, T extends @Nullable Object> List<T> each(
             Client client, List<I> items, Function<I, Promise<T>> call) {
+        return inWindow(WINDOW, items, call, result -> client.await(result, PATIENCE));
+    }
+
+    /** As {@link #each}, for any kind of call, with this many under way. */
+    public static <I, R, T extends @Nullable Object> List<T> inWindow(
+            int size, List<I> items, Function<I, R> call, Function<R, T> await) {
         List<T> values = new ArrayList<>(items.size());
-        ArrayDeque<Promise<T>> window = new ArrayDeque<>();
+        ArrayDeque<R> window = new ArrayDeque<>();
         for (I item : items) {
-            if (window.size() == WINDOW) {
-                values.add(client.await(window.remove(), PATIENCE));
+            if (window.size() == size) {
+                values.add(await.apply(window.remove()));
             }
             window.add(call.apply(item));
         }
-        window.forEach(result -> values.add(client.await(result, PATIENCE)));
+        window.forEach(result -> values.add(await.apply(result)));
         return values;
     }
 

@@ -3,10 +3,12 @@ package dev.vatline.cli.bench;
 import dev.vatline.bench.calls.CallsBench;
 import dev.vatline.bench.load.Figures;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "calls", description = "Count durable calls a second between vats on two nodes.")
+@Command(name = "calls", description = "Count durable calls a second between vats on two nodes, or from outside.")
 final class CallsCommand extends Benchmark {
     @Option(names = "--replicas", paramLabel = "1|3", description = "Three replicas take a third node.")
     private int replicas = 1;
@@ -14,13 +16,17 @@ final class CallsCommand extends Benchmark {
     @Option(names = "--objects", paramLabel = "N", description = "Counters, chosen by Zipf's law.")
     private int objects = 1000;
 
-    @Option(names = "--in-flight", paramLabel = "N", description = "Calls that await an answer at any time.")
-    private int inFlight = 4096;
+    @Option(
+            names = "--in-flight",
+            paramLabel = "N",
+            description =
+                    "Calls that await an answer at any time. By default 4096, or 256 POSTs, which each take a connection.")
+    private @Nullable Integer inFlightOption;
 
     @Option(names = "--kernels", paramLabel = "N", description = "For each node. By default one a core, up to 16.")
     private int kernels = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
-    @Option(names = "--from", paramLabel = "vats|client", description = "Who makes the calls.")
+    @Option(names = "--from", paramLabel = "WAY", description = "Who makes the calls: ${COMPLETION-CANDIDATES}.")
     private CallsBench.Source source = CallsBench.Source.VATS;
 
     @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
@@ -34,6 +40,7 @@ final class CallsCommand extends Benchmark {
 
     @Override
     Figures measure() {
+        int inFlight = Objects.requireNonNullElse(inFlightOption, source.isPost() ? 256 : 4096);
         require(replicas == 1 || replicas == 3, "--replicas must be 1 or 3, not " + replicas);
         requireWithin("--objects", objects, 1, 1_000_000);
         requireWithin("--in-flight", inFlight, 1, 500_000);

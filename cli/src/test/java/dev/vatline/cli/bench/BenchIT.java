@@ -2,6 +2,7 @@ package dev.vatline.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.bench.calls.CallsBench;
 import dev.vatline.bench.fault.Mishap;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
@@ -112,9 +113,11 @@ class BenchIT {
         assertThat(figures.propertyNames()).contains("settled_s", "vats_moved", "worst_pause_ms");
     }
 
-    @Test
-    void callsAreCounted() throws Exception {
-        JsonNode figures = figures(start("calls --objects 50 --in-flight 40 --kernels 1 --seconds 1 --warm-up 0"));
+    @ParameterizedTest
+    @EnumSource
+    void callsAreCounted(CallsBench.Source source) throws Exception {
+        JsonNode figures = figures(
+                start("calls --objects 50 --in-flight 40 --kernels 1 --seconds 1 --warm-up 0 --from " + source));
 
         for (String key : List.of("calls_per_s", "cpu_us_per_call", "p50_ms", "p99_ms")) {
             assertThat(figures.get(key).asDouble()).as(key).isPositive();

@@ -1,4 +1,4 @@
-package dev.vatline.bench.sizes;
+package dev.vatline.bench.web;
 
 import dev.vatline.bench.load.Results;
 import dev.vatline.cluster.LocalCluster;
@@ -17,7 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** A caller of a local cluster's web port. */
-final class Web {
+public final class Web {
     private Web() {}
 
     /** It trusts the cluster's authority alone. */
@@ -46,7 +46,7 @@ final class Web {
         return "Bearer " + cluster.operatorOptions().token();
     }
 
-    static <T> T await(CompletableFuture<T> future) {
+    public static <T> T await(CompletableFuture<T> future) {
         return future.orTimeout(Results.PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     }
 }
