@@ -22,6 +22,7 @@ drained, since a chain that is still waiting could yet fail. A node's return has
 
 **Seeing the lead move.** A status waits two seconds for a silent node, so asking in turn cannot time a failover of one second. The questions overlap, five a second,
 and stop once the lead has moved. They go to a third node of the victim's region, since from elsewhere a node with no uplink seems to have no kernel. Their cost is part of every figure.
+The first version said 0.2 s for a paused leader whose chains were 1.4 s late: an operator's question is repeated until no leader is missing, so an early one brought back a late answer. These are asked once.
 
 **`mixed` has links of its own.** A station's links within its region lead to the next node, which is not a random one. Changing them would have changed the
 peak load, so under `mixed` each station has twelve more, which only timed chains follow.

@@ -50,9 +50,9 @@ public final class Inspector implements AutoCloseable {
         };
     }
 
-    /** Empty if no node answers. */
+    /** Asks one node once, and so does not wait out an election. Empty if that node does not answer. */
     public Optional<Health> look() {
-        return ask(new AdminRequest.Status()) instanceof AdminReply.Reports reports
+        return ask(new AdminRequest.Status(), Duration.ZERO) instanceof AdminReply.Reports reports
                 ? Optional.of(new Health(reports))
                 : Optional.empty();
     }
@@ -134,8 +134,12 @@ public final class Inspector implements AutoCloseable {
     }
 
     private AdminReply ask(AdminRequest request) {
+        return ask(request, ASK_PATIENCE);
+    }
+
+    private AdminReply ask(AdminRequest request, Duration patience) {
         // The reply never comes if the loop is closed meanwhile.
-        return admin.ask(request, ASK_PATIENCE)
+        return admin.ask(request, patience)
                 .completeOnTimeout(new AdminReply.Unavailable("no node answers"), 1, TimeUnit.MINUTES)
                 .join();
     }

@@ -7,6 +7,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -74,7 +75,10 @@ final class NodeWatch implements AutoCloseable {
     private void watch() {
         while (!isClosed) {
             long askedNanos = System.nanoTime();
-            inspector.look().ifPresent(this::note);
+            var _ = inspector.await(Duration.ZERO, health -> {
+                note(health);
+                return List.of();
+            });
             OpenLoop.sleepUntil(askedNanos + GAP_NANOS);
         }
     }
