@@ -121,6 +121,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Test time](test-time.md) | Where the suite's time went, and what two cores cannot gain |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
 | [Timing a fault](timing-a-fault.md) | Which chains count, and how a run shows that its fault happened |
+| [Explaining the tail](explaining-the-tail.md) | Why `bench chain` reads ordinary traces |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
 | [Baseline](baseline.md) | The first complete figures, and the tuning before them |
 | [Throughput](throughput.md) | What a batched call costs, and each attempt to lower it |

@@ -8,6 +8,7 @@ Most of the others belong to a design decision, whose entry the comment names. T
 | Switch | Why it is off |
 |---|---|
 | `token create --administer`, `vats move --force` | Each lifts a guard, so it must be asked for. |
+| `bench chain --explain` | [Tracing each chain](explaining-the-tail.md) adds work to what is timed. |
 | `VATLINE_DEBUG`, `VATLINE_KEEP` | They leave stacks and folders that only someone who traces a failure wants. |
 | `VATLINE_SKIP_NOTHING` | A checkout must build without Node.js and a browser. CI has both, and sets it. |
 | `-Dquick` | The usual build must run the linter and the null checker. |

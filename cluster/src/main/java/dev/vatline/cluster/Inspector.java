@@ -11,6 +11,8 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -112,6 +114,11 @@ public final class Inspector implements AutoCloseable {
     /** Whether one node gets an answer from another now, over their own connection. A no takes two seconds. */
     public boolean reaches(int from, int to) {
         return ask(new AdminRequest.Sound(from, to)) instanceof AdminReply.RoundTrip;
+    }
+
+    /** What the nodes still have of a trace, in the order of their starts. */
+    public List<TraceSpan> spans(TraceId trace) {
+        return ask(new AdminRequest.ReadTrace(trace)) instanceof AdminReply.Spans reply ? reply.spans() : List.of();
     }
 
     /** Throws if the cluster does not make the change. */

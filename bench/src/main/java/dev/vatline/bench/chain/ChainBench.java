@@ -39,6 +39,7 @@ public final class ChainBench {
      * @param chainsPerSecond how many each generator times
      * @param callByCall whether each call is a request of its own, with a result that the client keeps
      * @param keyed whether each chain has an idempotency key, in a named session
+     * @param explained whether each chain is traced, to say where the slowest spent their time
      * @param delayMillis between regions, one way
      */
     public record Settings(
@@ -49,6 +50,7 @@ public final class ChainBench {
             double chainsPerSecond,
             boolean callByCall,
             boolean keyed,
+            boolean explained,
             double delayMillis,
             Duration warmUp,
             Duration length,

@@ -3,6 +3,7 @@ package dev.vatline.bench.chain;
 import dev.vatline.bench.load.Latencies;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -35,6 +36,10 @@ public final class ChainLog {
 
         void ended(long nanos) {
             tookNanos = nanos - startNanos;
+        }
+
+        long startNanos() {
+            return startNanos;
         }
 
         void failed() {
@@ -100,6 +105,15 @@ public final class ChainLog {
 
     synchronized Latencies allOverFloor() {
         return timesOf(entries, Entry::nanosOverFloor);
+    }
+
+    /** The latest hundredth of those that did not fail. */
+    synchronized List<Entry> slowest() {
+        return entries.stream()
+                .filter(entry -> entry.tookNanos != Entry.FAILED && entry.tookNanos != Entry.UNDER_WAY)
+                .sorted(Comparator.comparingLong(Entry::nanosOverFloor).reversed())
+                .limit(Math.ceilDiv(entries.size(), 100))
+                .toList();
     }
 
     synchronized List<String> lines() {

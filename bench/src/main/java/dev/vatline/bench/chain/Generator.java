@@ -71,7 +71,7 @@ final class Generator {
     /** @param operator how to ask the nodes what they have spent */
     Figures run(ClientOptions operator) {
         try (Inspector inspector = new Inspector(operator)) {
-            return measure(new Costs(inspector));
+            return measure(inspector);
         }
     }
 
@@ -123,7 +123,8 @@ final class Generator {
         return own.plus(drain());
     }
 
-    private Figures measure(Costs costs) {
+    private Figures measure(Inspector inspector) {
+        Costs costs = new Costs(inspector);
         Stopwatch stopwatch = start(false, settings::scale);
         // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
         Duration margin = settings.warmUp().dividedBy(5);
@@ -149,7 +150,13 @@ final class Generator {
                                 stopwatch.laterCalls.encode(),
                                 stopwatch.chains.allOverFloor().encode()),
                         costs.figures(layout.nodes)));
-        return merge(reports, stopwatch.commonFloorMillis());
+        Figures figures = merge(reports, stopwatch.commonFloorMillis());
+        if (settings.explained()) {
+            SlowestChains slowest = stopwatch.explain(inspector);
+            slowest.lines().forEach(progress);
+            slowest.addTo(figures);
+        }
+        return figures;
     }
 
     /** Ends this generator's vats. The last meeting keeps the board until everyone has read it. */

@@ -37,6 +37,7 @@ public final class PeakRun {
                 CHAINS_PER_SECOND,
                 false,
                 false,
+                false,
                 DELAY_MILLIS,
                 warmUp,
                 length,

@@ -6,6 +6,8 @@ import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.OpenLoop;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
+import dev.vatline.cluster.Inspector;
+import dev.vatline.node.telemetry.TraceId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +80,19 @@ final class Stopwatch {
         return new Ledger(checksum, 0, 0, 0, wrong.get() + open.get());
     }
 
+    /** Reads the traces of this client's slowest chains. */
+    SlowestChains explain(Inspector inspector) {
+        SlowestChains slowest = new SlowestChains(client.clusterMap()::node, settings.delayMillis());
+        chains.slowest()
+                .forEach(chain ->
+                        slowest.add(chain.nanosOverFloor() / 1e6, inspector.spans(traceOf(chain.startNanos()))));
+        return slowest;
+    }
+
+    private TraceId traceOf(long scheduledNanos) {
+        return new TraceId(seed, Mix.of(seed, scheduledNanos));
+    }
+
     /** Empty if the chains do not all have the same. */
     OptionalDouble commonFloorMillis() {
         return settings.shape() == ChainBench.Shape.MIXED
@@ -98,7 +113,9 @@ final class Stopwatch {
                     plan, id, firstStations.get(slot), firstNumbers.get(slot), step -> itinerary.link(id, step)));
             return made.getFirst().end();
         };
-        Station end = send(id, calls);
+        Station end = settings.explained()
+                ? client.traced("00-" + traceOf(scheduledNanos) + "-0000000000000001-01", () -> send(id, calls))
+                : send(id, calls);
         int expected = made.getFirst().endStation();
         checksum += made.getFirst().checksum();
         ChainLog.Entry entry = timed ? chains.start(scheduledNanos, Math.round(floorMillis(id, slot) * 1e6)) : null;

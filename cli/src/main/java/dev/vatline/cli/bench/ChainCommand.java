@@ -64,6 +64,11 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--keyed", description = "Send each chain with an idempotency key, in a named session.")
     private boolean keyed;
 
+    // Says where the tail's time goes. It is off since each timed chain then costs eleven spans, of about 7 µs each.
+    // Turn it on to find a slow node or stage. See journal/explaining-the-tail.md.
+    @Option(names = "--explain", description = "Trace the chains, and say where the slowest 1%% spent their time.")
+    private boolean explain;
+
     @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
     private int seconds = 20;
 
@@ -94,7 +99,9 @@ final class ChainCommand extends Benchmark {
         requireWithin("--delay", delayMillis, 0, 10_000);
         requireWithin("--loss", lossPercent, 0, 50);
         require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
-        require(!keyed || !callByCall, "a key is for one request, so --keyed cannot go with --call-by-call");
+        require(
+                !callByCall || !(keyed || explain),
+                "--keyed and --explain need a chain to be one request, so omit --call-by-call");
         var settings = new ChainBench.Settings(
                 shape,
                 load,
@@ -103,6 +110,7 @@ final class ChainCommand extends Benchmark {
                 rate,
                 callByCall,
                 keyed,
+                explain,
                 delayMillis,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(seconds),

@@ -67,6 +67,17 @@ class BenchIT {
         assertThat(figures.get("entries_after").asInt()).isZero();
     }
 
+    /** The request and each of ten hops wait for a sync of their own. */
+    @Test
+    void slowSyncsAreFoundInTheSlowestChainsCommits() throws Exception {
+        Process run = start("chain --explain --sync-delay 30 --nodes 3 --seconds 1 --warm-up 0");
+        JsonNode figures = figures(run);
+
+        assertThat(figures.get("tail_chains").asInt()).isEqualTo(1);
+        assertThat(figures.get("tail_commit_ms").asDouble()).isGreaterThan(300);
+        assertThat(errors(run)).contains("on eu-1: 1.0 turns", "on us-1: 5.0 turns", "on asia-1: 5.0 turns");
+    }
+
     /** Each run also fails unless it shows that its fault took hold. */
     @ParameterizedTest
     @EnumSource
