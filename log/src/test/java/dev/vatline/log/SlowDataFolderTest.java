@@ -17,7 +17,8 @@ class SlowDataFolderTest {
         try (DataFolder folder = DataFolder.open(path, "cluster", "node");
                 Checkpoint checkpoint = folder.storage()
                         .checkpoints()
-                        .open(new RealDisk(((RealDisk) folder.storage().disk()).path(), 1).folder("checkpoint"))) {
+                        .open(new RealDisk(((RealDisk) folder.storage().disk()).path(), () -> 1)
+                                .folder("checkpoint"))) {
             assertThat(checkpoint.get(new byte[] {1})).isNull();
             assertThat(path.resolve("checkpoint")).isNotEmptyDirectory();
         }
