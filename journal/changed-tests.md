@@ -521,3 +521,10 @@ They did not read `MigrationsTest`, `TrustedProgramTest`, `TwinRestoresTest`, `I
 ## Previews of references
 
 They [are gone](bug-preview-outlived-its-sender.md), and with them the case of `PreviewsTest` in which one held requests back. `SpreadTest`'s case of a reference whose leader is lost has a new name, and the same checks.
+
+## Random runs that asked for more than is promised
+
+| Run | What happened | Now |
+|---|---|---|
+| `sim --abandon`, seed 720233 | Two losses left one node, which restarted by a clock that was 35 hours fast. A cluster's only node believes its clock, so the check of the time failed. `sim --nodes 1` failed in the same way. | `WRONG_CLOCK` spares a cluster's only node. The check is unchanged. |
+| `sim --abandon --spread`, seed 710179 | A kernel that was added during the loss had one replica on a lost node, and one on a node that the run restarted seconds later. It waited for an `override`, which is the known issue of `SecondFailureTest`. | After 30 s, the run's operator overrides a kernel that reports such a wait. The oracle still demands that it lost nothing. |

@@ -16,7 +16,8 @@ public enum Fault {
     CLOCK_JUMP,
     /**
      * One node's wall clock, always the same one's, is wrong by seconds or by years. Often a node is killed at that
-     * moment, so that the clock is wrong through an election or a start.
+     * moment, so that the clock is wrong through an election or a start. A cluster's only node is spared, since it has
+     * no other clock to go by.
      */
     WRONG_CLOCK,
     /** A node's process is killed. */

@@ -240,6 +240,9 @@ public final class FaultSchedule {
     }
 
     private void missetClock(SimulatedNode node) {
+        if (world.map().members().size() == 1) {
+            return;
+        }
         SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
         misclocked = culprit;
         Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);

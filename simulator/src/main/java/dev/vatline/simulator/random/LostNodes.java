@@ -1,8 +1,10 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.oracle.Event;
@@ -192,10 +194,30 @@ final class LostNodes {
                 setting.replicas() > 1
                         && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING);
                 attempt++) {
+            if (setting.losesPairs() && attempt == MOST_ATTEMPTS / 2) {
+                overrideWaitsForLostNodes();
+            }
             pause(
                     attempt,
                     "the lost nodes were never removed: "
                             + world.nodes().getFirst().charter().seats());
+        }
+    }
+
+    /**
+     * A {@link DoomedPair} restarts the third node of its rank. A kernel that has come to share that node with only one of the
+     * pair then waits for an operator, as after any restart within seconds of a loss.
+     */
+    private void overrideWaitsForLostNodes() {
+        AdminClient operator = world.operator(SURVIVOR);
+        if (world.await(operator.ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
+            reports.nodes().stream()
+                    .flatMap(node -> node.replicas().stream())
+                    .filter(replica -> replica.awaited().stream()
+                            .anyMatch(node -> world.map().node(node).standing() == Standing.DRAINING))
+                    .map(ReplicaReport::group)
+                    .distinct()
+                    .forEach(group -> world.await(operator.ask(new AdminRequest.OverrideGate(group))));
         }
     }
 
