@@ -1,5 +1,34 @@
 # The promises, checked under faults
 
+## For release 0.4.0
+
+A model that wrote none of this release's changes ran these on clones, with fresh seeds and four crowded cores, so speed was not judged.
+Its 13 records, of 179,351 requests, 301,306 deliveries and 91 faults and changes, showed no loss, repeat, reordering or false answer. Most scenarios ran once, with at most a minute of faults, so a rare failure would be missed.
+
+| Commit | Passed on real processes |
+|---|---|
+| 7f56db4f | Changes of members. The folders and backup of the second release, and those of the third under `spread` with a finished merge |
+| 75a445be | The first release's folders and backup. A storm under `spread` with `run_ahead`. Two regions abandoned in turn, and a restore. `init` raced, interrupted and repeated. A node that refuses its old folder after the others have started. The checker's own test |
+| c9c3813b | A storm under `spread` without `run_ahead`. Lost writes after an early release, with it. Backups among moves. All three releases' tutorials |
+
+Of the 134 cases of known bugs, 130 passed on those commits, and three were not run: two on slow links and one on large POSTs. The other shows a [contradicted kernel that stays down](bug-a-contradicted-kernel-stays-down.md), which is now stated behaviour.
+Three passed only after this check changed them, and nobody else has reviewed those changes:
+
+| Case | Change |
+|---|---|
+| A key outlasts its unanswered call | It gets the unresolved promise inside its block, as the changelog says |
+| Programs share no static state | It vouches for its cache, since the jar is now refused |
+| Three nodes on a machine that slept | They share one clock. It had stepped three in turn, and a timer fired early. The third release does that too if the steps are 1.2 s apart |
+
+In the simulator, 32 backups of the third release were restored and served. They had lost a region during or just after a merge, and in two of them the merged kernel's heir was then abandoned.
+In 60 runs either region was lost while a closed kernel moved between them, and no key ran twice.
+
+Reading found one wrong answer, which is fixed. If an earlier release had accepted a swap of two parameters and rolled it back, and the program's shard was then abandoned, the swap was accepted again.
+The [changed tests](changed-tests.md) of founding, restores, clocks, closed kernels, migrations, running ahead and decisions were as strict as before, or assert what the guarantees now state.
+No test remains of a move in which exactly two replicas land on wrong folders.
+
+## For the third release
+
 This check ran on a fresh clone of **4f5e5211**, by a model that wrote none of the code. Every node was its own process. Clients recorded what they
 sent and got back while nodes failed under load, and a checker compared that with the objects' own records. **No record showed a saved message that was
 lost, repeated or reordered, or a false answer.** One record and one of the known bugs' cases show [broken promises](#broken), and both are known issues.
@@ -9,7 +38,7 @@ The check also found a hang in the audit, which is fixed. Three more runs [faile
 Directed probes of earlier commits found broken promises that such records had missed. The [list of bugs](bugs.md) has those, and the README's
 [known issues](../README.md#known-issues) have the ones that are still open. They break some of the promises below in cases that no run here aimed at.
 
-## What was run
+### What was run
 
 The harness for the records and upgrades, and the known bugs' cases, are not in this repository. The load average was mostly near 70 on 32 cores, and reached 228, so speed was not judged.
 
@@ -45,7 +74,7 @@ One case was stopped midway to lower the load, and passed when it was started ag
 
 The audit's `backlog` and `clocks` settings and the repository's own tests were not run in this check.
 
-## Broken
+### Broken
 
 | Promise | What happened |
 |---|---|
@@ -53,7 +82,7 @@ The audit's `backlog` and `clocks` settings and the repository's own tests were 
 | A saved send is never lost, and `override` resumes service | Two of a region's three disks were lost while the third lacked a confirmed deposit. After the `override` that `status` advises, two kernels stayed down, because a peer had seen the commits that they gave up. The manual admits such a loss, which the brief does not. See [the bug](bug-a-contradicted-kernel-stays-down.md). |
 | The audit ends with a verdict | At 82ed12e5 it waited for a drained node that had already exited, because a thread of another node now had that process id. The code was the same at 4f5e5211, and b830903d fixes it. No run here repeated the reuse of an id. See [the bug](bug-waited-for-a-reused-process-id.md). |
 
-## Failed through the harness
+### Failed through the harness
 
 Each was repeated once, unchanged, and the record on the same seed. The counts above are those of the first runs.
 
@@ -62,7 +91,7 @@ Each was repeated once, unchanged, and the record on the same seed. The counts a
 | The storm while members change | One call was reported as saved but lost. The harness had added a vat after its client had subscribed to the others, and then asked that vat to call the client. The harness's own program threw on the missing row, and the caller was rightly told that it threw. | Passed. The harness still has this bug |
 | The case of a drain whose target dies, and that of a suspended host | Neither could be set up: another cluster answered at the port that the case had picked at random. | Both passed |
 
-## Held
+### Held
 
 | Area | Promises | Not checked in that area |
 |---|---|---|
