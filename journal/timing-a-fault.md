@@ -12,6 +12,8 @@
 | The rule is in the conditions file | Shows only that it was asked for. |
 | Ask the victim or the operating system | Chosen: its count of syncs, its process's state, its own question across the cut. |
 
+With the injections taken out, runs of `kill`, `pause`, `slow-disk`, `slow-node`, `uplink` and `restart-all` each failed, and named what had not happened.
+
 **A disk that turns slow.** `--sync-delay` is fixed when a JVM starts, and is the same for all nodes. Restarting the victim with it would have mixed cold code
 into the figure, and a throttled device needs privileges. So a node's disk reads the conditions file, as its network does. A node without that file reads nothing.
 

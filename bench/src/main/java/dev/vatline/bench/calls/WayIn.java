@@ -40,7 +40,7 @@ record WayIn(IntFunction<CompletableFuture<Long>> increment, Runnable closer) im
                                 keys.get(), () -> counters.get(counter).increment(PAYLOAD))),
                         () -> {});
             case POST -> posts(new Poster(cluster), vats, () -> null);
-            case KEYED_POST -> posts(new Poster(cluster), vats, keys::get);
+            case KEYED_POST -> posts(new Poster(cluster), vats, keys);
             case WEBSOCKET -> socket(new RpcSocket(cluster), vats);
         };
     }
@@ -50,7 +50,7 @@ record WayIn(IntFunction<CompletableFuture<Long>> increment, Runnable closer) im
         closer.run();
     }
 
-    private static WayIn posts(Poster poster, List<String> vats, Supplier<@Nullable String> keys) {
+    private static WayIn posts(Poster poster, List<String> vats, Supplier<? extends @Nullable String> keys) {
         return new WayIn(
                 counter -> poster.call(
                         vats.get(counter % vats.size()), "increment", counter + "," + JSON_PAYLOAD, keys.get()),

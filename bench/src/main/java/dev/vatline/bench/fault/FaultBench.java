@@ -11,6 +11,7 @@ import dev.vatline.bench.load.Terms;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.Inspector;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.node.admin.Health;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -96,8 +97,13 @@ public final class FaultBench {
             try (watch) {
                 striker.inflict(settings.mishap, settings.length);
             }
-            terms.note(witness.health());
-            figures.put("elections", terms.elections()).put("lead_moved_s", watch.movedSeconds());
+            Health struck = witness.health();
+            terms.note(struck);
+            figures.put("elections", terms.elections())
+                    .put("lead_moved_s", watch.movedSeconds())
+                    .put(
+                            "stopped_kernels",
+                            cluster.nodes().size() - struck.terms().size());
 
             progress.accept("ending the fault");
             long healNanos = System.nanoTime();

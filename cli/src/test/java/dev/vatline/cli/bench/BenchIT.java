@@ -88,7 +88,7 @@ class BenchIT {
         assertThat(figures.get("chains").asInt()).isGreaterThanOrEqualTo(79);
         assertThat(figures.get("worst_over_floor_ms").asDouble()).isPositive().isFinite();
         assertThat(figures.get("vat_calls_per_s").asDouble()).isPositive();
-        assertThat(figures.propertyNames()).contains("slow_chains", "elections", "lead_moved_s");
+        assertThat(figures.propertyNames()).contains("slow_chains", "elections", "lead_moved_s", "stopped_kernels");
     }
 
     @Test
