@@ -515,6 +515,15 @@ They did not read `MigrationsTest`, `TrustedProgramTest`, `TwinRestoresTest`, `I
 
 `LibrariesTest` now vouches for Commons Lang's reflection on static members, so that its forbidden calls still reach the guards in a turn.
 
+A second reader, who also wrote none of them, compared `FirstValuesTest`, `SleepingObjectsTest`, `LibrariesTest`, `TrustedProgramTest`, `TwinRestoresTest`, `FullHeapTest`, `HeapBlameTest`, `KernelDriverTest`, `LongHandoverTest` and `SurgeTest`. Two were weaker:
+
+| Test | What it lost | Now |
+|---|---|---|
+| `FullHeapTest`, with `TrustedProgramTest` | Their hoarders end at the allowance, so no test reached the guard at half of the heap, which still limits the reading of saved values | `HeapBlameTest.aReadThatKeeps*` does |
+| `TrustedProgramTest` | The case of a huge `shiftLeft`, and the limit in one message | Both are back |
+
+The two cases of clocks in `FirstValuesTest` moved to `TimelessCodeTest`, where both must also park.
+
 ## A cluster's id in TLS
 
 `AuthorityTest` no longer compares `Tls.clusterId`, which only that test called and which is gone. `SlowDiskTest` and `SlowDataFolderTest` give the delay to `RealDisk`, and assert the same.

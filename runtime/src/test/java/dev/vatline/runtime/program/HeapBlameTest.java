@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
@@ -37,6 +38,21 @@ class HeapBlameTest implements RunningTurns.Slate {
             return null;
         }));
         assertThat(running.all().getFirst().mayHaveKeptBytes()).isLessThan(HEAP_BYTES / 4);
+    }
+
+    @Test
+    void aReadThatKeepsHalfOfTheHeapIsUndone() {
+        assertThatThrownBy(() -> run(() -> Meter.current().excuseReading(() -> {
+                    List<byte[]> kept = new ArrayList<>();
+                    while (kept.size() < HEAP_BYTES / 4 * 3 / PIECE_BYTES) {
+                        kept.add(new byte[PIECE_BYTES]);
+                        Meter.current().called();
+                    }
+                    return kept;
+                })))
+                .isInstanceOfSatisfying(
+                        Meter.TurnAborted.class,
+                        aborted -> assertThat(aborted.reason).contains("it was filling the heap"));
     }
 
     /**

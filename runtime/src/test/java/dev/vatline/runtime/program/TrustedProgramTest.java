@@ -32,7 +32,7 @@ class TrustedProgramTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            while (count > 0) {}                                                        | | 50 | it ran for more than
+            while (count > 0) {}                                                        | | 50 | it ran for more than 50 ms
             while (count > 0) { try { while (count > 0) {} } catch (Throwable t) {} }   | | 50 | it ran for more than
             while (count > 0) { try { while (count > 0) {} } finally { continue; } }    | | 50 | it ran for more than
             `"".matches("(|)".repeat(60) + "(?!)");`                                    | | 50 | it ran for more than
@@ -45,6 +45,7 @@ class TrustedProgramTest {
             result = Lazy.ALL; | static class Lazy { static final List<long[]> ALL = Stream.generate(() -> new long[1000]).toList(); } | 60000 | it allocated more than
             String s = "x"; while (count > 0) s = s + s;                                | | 60000 | it allocated more than
             result = new long[Integer.MAX_VALUE - 8];                                   | | 60000 | it allocated more than
+            result = BigInteger.ONE.shiftLeft(2_000_000_000);                           | | 60000 | a number of more than
             result = BigInteger.TWO.pow(200_000);                                       | | 60000 | a number of more than
             long n = 0; for (int i = 0; i < 60_000_000; i++) n++; result = n;           | | 60000 | calls and loop iterations
             """)
