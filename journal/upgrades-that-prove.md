@@ -42,7 +42,15 @@ each narrowed the guess. Now the place does not matter. An assignment runs for a
 The price is that `Instant since = now();` and `long limit = 2 * held;` need a migration, which they did not as initializers. Running every such assignment would keep those, and would give `opened = now()` in a constructor the day of the upgrade.
 Random values and `uniqueId()` still run, since a late one is as good as an early one. A field that is set from a parameter cannot be an initializer, so its rule is unchanged.
 
-Whether an initializer asks the time through another class is decided as its class is loaded, so the upgrade's check and the turn agree. At first only the check followed other classes, and never a library's.
+Whether an initializer asks the time through another class is decided as its class is loaded, so the upgrade's check and the turn agree.
+
+| Option | Why, or why not |
+|---|---|
+| Follow libraries too, and look for clocks | Tried first. It missed 13 of the 15 clocks in `TimelessCodeTest`: `new Date()`, an interface, a reviewed library, a constant, a method that the JDK calls back. |
+| Withhold the time while the initializer runs | Only `now()` goes through the turn. The JDK's clocks would still need a list, a constant has read its clock before, and the upgrade would be accepted and only then park its objects. |
+| **Follow the program's own code, and accept no other unless it is known to hide no clock** | Chosen. Known are the closed list of JDK classes for isolated programs, and a few of libraries' values and collections, whose class files name no clock. Any other library costs a migration. |
+
+A durable object that the initializer makes is not followed: it is new, so its time is the true one. A trusted program's static fields are taken for caches, as the manual demands.
 
 The refusal led to a loss of its own. It asks for a migration that assigns the field, and `since = now();` there overwrote what the other objects had saved. Parking such objects would stop deployed migrations that mean it.
 So an upgrade is refused if a migration newly begins by assigning a saved field, and does not take it. Checking only fields that an upgrade added would miss adopted objects, and an assignment that is copied into the next migration.
@@ -58,4 +66,4 @@ An earlier release may have stored a swap, so a rollback compares the two jars t
 Three pieces of code kept old programs running: one let [a static cache](bug-deployed-caches-no-longer-loaded.md) load, one guessed a first value that no check had seen, and one
 [ran a turn again](bug-move-parks-a-first-release-set.md) after searching a program's history for unsorted types. Such turns are now parked, and lose nothing.
 
-**Tests.** `ParameterOrderTest`, `ConstructorWorkTest`, `FirstValuesTest`, `RegistryTest`, `UpgradeTest.resultsAndResolvers*`.
+**Tests.** `ParameterOrderTest`, `ConstructorWorkTest`, `FirstValuesTest`, `TimelessCodeTest`, `RegistryTest`, `UpgradeTest.resultsAndResolvers*`.

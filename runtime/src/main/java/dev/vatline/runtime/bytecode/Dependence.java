@@ -18,6 +18,7 @@ public final class Dependence {
     private static final Pattern SIMPLE = Pattern.compile("[ZBCSIJFD]|Ljava/(lang/String|(math|time)/\\w+);");
 
     private static final Set<String> CLOCKS = Set.of("now", "currentTimeMillis", "nanoTime");
+    private static final Set<String> CLOCKS_OF_OBJECTS = Set.of("dateNow", "checkValidity");
     private static final Set<String> CLOCK_CLASSES = Set.of("java/time/Clock", "java/time/InstantSource");
 
     private final ClassModel model;
@@ -50,7 +51,8 @@ public final class Dependence {
     public static boolean asksTheTime(CodeElement element) {
         return OwnCode.called(element)
                 .anyMatch(callee -> CLOCK_CLASSES.contains(callee.owner())
-                        || (callee.isStatic() && CLOCKS.contains(callee.name())));
+                        || (callee.isStatic() && CLOCKS.contains(callee.name()))
+                        || (callee.owner().startsWith("java/") && CLOCKS_OF_OBJECTS.contains(callee.name())));
     }
 
     private boolean usesTheObject() {

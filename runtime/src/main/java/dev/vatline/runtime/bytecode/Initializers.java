@@ -35,8 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Initializers {
     /** Follows the name of a field whose first value cannot be given to an old object. */
     public static final String ADVICE =
-            "it is not assigned once, from constants and final fields: begin a @Migration by assigning it, and if it is"
-                    + " final, remove that. If some objects already have it, let the migration take it as an Optional";
+            "it is not assigned once, from constants and final fields, by code that can read no clock: begin a"
+                    + " @Migration by assigning it, and if it is final, remove that. If some objects already have it,"
+                    + " let the migration take it as an Optional";
 
     /** The method that returns a field's first value is named for it, after this. */
     private static final String INITIAL = "$initial$";
@@ -72,7 +73,7 @@ public final class Initializers {
     /**
      * A class that is being metered, with the methods added.
      *
-     * @param asksTheTime given a class and a field, whether its initializer does so by way of another class
+     * @param asksTheTime given a class and a field, whether its initializer may do so by way of another class
      */
     public static ClassModel addTo(ClassModel model, ClassFile files, BiPredicate<String, String> asksTheTime) {
         if (model.superclass()

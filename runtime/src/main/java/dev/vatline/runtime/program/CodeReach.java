@@ -5,7 +5,6 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Constructors;
-import dev.vatline.runtime.bytecode.Dependence;
 import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.values.Migrator;
@@ -50,12 +49,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What a program's methods do, together with all of its own code that they call. */
 final class CodeReach {
@@ -82,22 +79,26 @@ final class CodeReach {
                             .descriptorString());
         }
 
+        static Method initializer(String owner, String field) {
+            return new Method(owner, INITIALIZER, field);
+        }
+
+        static Method staticBlocks(String owner) {
+            return new Method(owner, CLASS_INIT_NAME, "()V");
+        }
+
         boolean isConstant() {
-            return name.equals(CLASS_INIT_NAME);
+            return name.equals(CLASS_INIT_NAME) && !equals(staticBlocks(owner));
         }
     }
 
     private final Map<String, ClassModel> classes;
-    private final Function<String, @Nullable ClassModel> libraries;
-    private final Map<String, ClassModel> ofLibraries = new HashMap<>();
     private final Map<String, List<String>> ancestries = new HashMap<>();
     private final Map<ClassModel, Constructors> constructors = new HashMap<>();
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
 
-    /** @param libraries gives those of their classes that are to be followed too */
-    CodeReach(Map<String, ClassModel> classes, Function<String, @Nullable ClassModel> libraries) {
+    CodeReach(Map<String, ClassModel> classes) {
         this.classes = classes;
-        this.libraries = libraries;
     }
 
     /** Differs between versions if a record's constructor may make something else of the same components. */
@@ -127,7 +128,7 @@ final class CodeReach {
 
     /** Differs between versions if a field's initializer may give another value. Empty if it has none. */
     Optional<String> fingerprintOfInitializer(Field field) {
-        Method initializer = new Method(SourceLines.nameOf(field.getDeclaringClass()), INITIALIZER, field.getName());
+        Method initializer = Method.initializer(SourceLines.nameOf(field.getDeclaringClass()), field.getName());
         List<Instruction> code = instructions(initializer);
         if (code.isEmpty()) {
             return Optional.empty();
@@ -144,18 +145,6 @@ final class CodeReach {
                                 .filter(Field::isEnumConstant)
                                 .map(_ -> savedName(access, loader)))
                 .or(() -> Optional.of(fingerprint(List.of(initializer)) + read));
-    }
-
-    /** Whether a field's initializer asks the time by way of another class. A new durable object may ask its own. */
-    boolean initializerAsksTheTime(String owner, String field) {
-        return isDurable(owner)
-                && reach(
-                                List.of(new Method(owner, INITIALIZER, field)),
-                                List.of(),
-                                next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && isDurable(next.owner)))
-                        .stream()
-                        .flatMap(method -> instructions(method).stream())
-                        .anyMatch(Dependence::asksTheTime);
     }
 
     private String savedName(FieldInstruction access, ClassLoader loader) {
@@ -211,7 +200,7 @@ final class CodeReach {
         return instruction instanceof InvokeInstruction call
                 && call.opcode() == Opcode.INVOKEVIRTUAL
                 && SIMPLE_ACCESSOR.matcher(call.type().stringValue()).matches()
-                && Stream.ofNullable(modelOf(call.owner().asInternalName()))
+                && Stream.ofNullable(classes.get(call.owner().asInternalName()))
                         .flatMap(model -> model.fields().stream())
                         .anyMatch(field ->
                                 field.fieldName().equalsString(call.name().stringValue()));
@@ -373,7 +362,7 @@ final class CodeReach {
     }
 
     /** @param lineage of the object that is being constructed, if any */
-    private Stream<Method> callees(Method caller, List<String> lineage) {
+    Stream<Method> callees(Method caller, List<String> lineage) {
         return callees
                 .computeIfAbsent(lineage, _ -> new HashMap<>())
                 .computeIfAbsent(caller, _ -> findCallees(caller, lineage))
@@ -422,10 +411,16 @@ final class CodeReach {
         return Stream.concat(Stream.of(isOnItself ? own : ancestry(owner)), others);
     }
 
-    private boolean isDurable(String name) {
-        return lineage(name).stream()
-                .flatMap(level -> Objects.requireNonNull(modelOf(level)).superclass().stream())
-                .anyMatch(parent -> parent.name().equalsString(DURABLE));
+    boolean isDurable(String name) {
+        return classes.containsKey(name) && parentOutside(name).equals(DURABLE);
+    }
+
+    /** The nearest ancestor that is not the program's, of a class that is. */
+    String parentOutside(String name) {
+        return Objects.requireNonNull(classes.get(lineage(name).getLast()))
+                .superclass()
+                .map(ClassEntry::asInternalName)
+                .orElse("");
     }
 
     /** Its {@link #lineage}, and then the program's interfaces that it has. */
@@ -433,7 +428,7 @@ final class CodeReach {
         return ancestries.computeIfAbsent(name, _ -> {
             List<String> all = lineage(name);
             for (int i = 0; i < all.size(); i++) {
-                Objects.requireNonNull(modelOf(all.get(i))).interfaces().stream()
+                Objects.requireNonNull(classes.get(all.get(i))).interfaces().stream()
                         .map(ClassEntry::asInternalName)
                         .filter(type -> classes.containsKey(type) && !all.contains(type))
                         .forEach(all::add);
@@ -452,16 +447,16 @@ final class CodeReach {
     /** The class and its ancestors, as far as they are the program's. In a jar that has yet to be loaded, they can form a ring. */
     private List<String> lineage(String name) {
         List<String> lineage = new ArrayList<>();
-        for (ClassModel level = modelOf(name);
+        for (ClassModel level = classes.get(name);
                 level != null && !lineage.contains(level.thisClass().asInternalName());
-                level = modelOf(
+                level = classes.get(
                         level.superclass().map(ClassEntry::asInternalName).orElse(""))) {
             lineage.add(level.thisClass().asInternalName());
         }
         return lineage;
     }
 
-    private List<Method> methodsOf(String owner, Predicate<String> name) {
+    List<Method> methodsOf(String owner, Predicate<String> name) {
         return modelsOf(owner)
                 .map(method -> new Method(
                         owner,
@@ -472,11 +467,7 @@ final class CodeReach {
     }
 
     private Stream<MethodModel> modelsOf(String owner) {
-        return Stream.ofNullable(modelOf(owner)).flatMap(model -> model.methods().stream());
-    }
-
-    private @Nullable ClassModel modelOf(String name) {
-        return classes.containsKey(name) ? classes.get(name) : ofLibraries.computeIfAbsent(name, libraries);
+        return Stream.ofNullable(classes.get(owner)).flatMap(model -> model.methods().stream());
     }
 
     Optional<MethodModel> modelOf(Method method) {
@@ -488,14 +479,14 @@ final class CodeReach {
 
     List<Instruction> instructions(Method method) {
         if (method.name.equals(INITIALIZER)) {
-            ClassModel model = modelOf(method.owner);
+            ClassModel model = classes.get(method.owner);
             return model == null
                     ? List.of()
                     : constructors.computeIfAbsent(model, Constructors::new).initializerOf(method.descriptor);
         } else if (!method.isConstant()) {
             return Constructors.instructionsIn(elements(method));
         }
-        List<Instruction> all = Constructors.instructionsIn(elements(new Method(method.owner, CLASS_INIT_NAME, "()V")));
+        List<Instruction> all = Constructors.instructionsIn(elements(Method.staticBlocks(method.owner)));
         int start = 0;
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i) instanceof FieldInstruction access && access.opcode() == Opcode.PUTSTATIC) {

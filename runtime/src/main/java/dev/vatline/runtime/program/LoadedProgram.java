@@ -55,7 +55,7 @@ public final class LoadedProgram implements MeteredCode {
         if (!isTrusted) {
             new BytecodeCheck(models, rewriter, places).inspect();
         }
-        CodeReach code = rewriter.reachFrom(models);
+        TimelessCode code = new TimelessCode(models);
         models.forEach((name, model) -> rewriter.addOwn(name, model, places, code));
         loader = new ProgramLoader(rewriter);
         if (isTrusted) {

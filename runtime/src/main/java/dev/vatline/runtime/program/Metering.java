@@ -60,10 +60,9 @@ final class Metering implements CodeTransform {
             ClassHierarchyResolver hierarchy,
             boolean canLock,
             Confinement confinement,
-            CodeReach reach) {
+            TimelessCode timeless) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-        ClassModel expanded =
-                MethodReferences.expand(Initializers.addTo(model, files, reach::initializerAsksTheTime), files);
+        ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files, timeless::mayAskTheTime), files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
         ClassModel confined = confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {

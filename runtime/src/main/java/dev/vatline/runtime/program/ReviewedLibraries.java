@@ -20,6 +20,10 @@ final class ReviewedLibraries {
             | org/apache/commons/(codec|collections4|csv|io|lang3|math3|text|validator) )/.*
             """, Pattern.COMMENTS);
 
+    /** Values and collections, none of whose methods reads a clock. */
+    private static final Pattern WITH_NO_CLOCK = Pattern.compile(
+            "(com/google/common/collect/Immutable|kotlin/(Pair|TuplesKt|(collections|enums|jvm)/)|org/joda/money/).*");
+
     /** The members that change what later turns get from a library, or hand out something that does. Reflection can do either. */
     private static final Pattern SETTERS = Pattern.compile("""
               java/lang/( reflect/Field\\.[gs]et(Boolean|Byte|Char|Double|Float|Int|Long|Short)? | reflect/Method\\.invoke
@@ -74,6 +78,10 @@ final class ReviewedLibraries {
 
     static boolean has(String internalName) {
         return PACKAGES.matcher(internalName).matches();
+    }
+
+    static boolean hasNoClock(String internalName) {
+        return WITH_NO_CLOCK.matcher(internalName).matches();
     }
 
     /** @param member a class's internal name, a dot and a member's name */

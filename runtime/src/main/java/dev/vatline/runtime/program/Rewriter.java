@@ -59,13 +59,8 @@ final class Rewriter {
         return libraries;
     }
 
-    /** It leaves out the reviewed libraries, which are large, and whose caches read clocks. */
-    CodeReach reachFrom(Map<String, ClassModel> models) {
-        return new CodeReach(models, name -> ReviewedLibraries.has(name) ? null : libraries.model(name));
-    }
-
     /** Throws {@link ProgramRefused} if it cannot be done. */
-    void addOwn(String internalName, ClassModel model, SourceLines places, CodeReach code) {
+    void addOwn(String internalName, ClassModel model, SourceLines places, TimelessCode code) {
         try {
             own.put(internalName, Metering.rewrite(model, hierarchy, isTrusted, new Confinement(this), code));
         } catch (IllegalArgumentException error) {
@@ -87,7 +82,8 @@ final class Rewriter {
             if (model == null) {
                 return null;
             }
-            byte[] bytes = Metering.rewrite(model, hierarchy, true, new Confinement(this), reachFrom(Map.of()));
+            byte[] bytes = Metering.rewrite(
+                    model, hierarchy, true, new Confinement(this), new TimelessCode(Map.of(internalName, model)));
             ofLibraries.put(internalName, bytes);
             return bytes;
         } catch (IllegalArgumentException error) {

@@ -114,7 +114,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
 
     /** Of a jar and its durable classes. */
     public static Schema of(byte[] jar, Collection<ObjectType> types) {
-        CodeReach code = new CodeReach(new Jar(jar).programClasses(), _ -> null);
+        CodeReach code = new CodeReach(new Jar(jar).programClasses());
         SchemaBuilder builder = new SchemaBuilder(code, new StartedWork(code, types));
         types.forEach(builder::addClass);
         return new Schema(builder.parts(), SignatureReader.read(code, types), true);

@@ -249,28 +249,6 @@ class FirstValuesTest {
         assertThat(app.run("")).isEqualTo("7");
     }
 
-    @Test
-    void aFirstValueThatAsksTheTimeInAnotherClassIsRefusedOrParked() {
-        String members = "record Stamp(Instant at) { Stamp() { this(Instant.now()); } } Stamp n = new Stamp();";
-        assertThat(upgrade(members)).startsWith(UNCLEAR);
-        app.force(source("int early; " + members, "", "n"));
-        assertThat(app.run("")).startsWith("parked: WrongType: field A.n");
-    }
-
-    @Test
-    void aFirstValueThatAsksALibraryForTheTimeIsRefused() {
-        String library = "public static int next() { return LocalDate.now().getYear(); }";
-        Schema first = schemaOf(LibraryStateTest.withLibrary(library, ""));
-        Schema second = schemaOf(LibraryStateTest.withLibrary(library, "int year = Lib.next();"));
-        assertThat(new Upgrade(first, second).problems(true))
-                .map(Upgrade.Problem::near)
-                .containsExactly("app.App.year");
-    }
-
-    private static Schema schemaOf(byte[] jar) {
-        return Schema.of(jar, LoadedProgram.load(jar).durableTypes());
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"", "if (early > 0) n = 1;", "if (early > 0) return; n = 1;", "n = n + 1;", "g(); n = 1;"})
     void aMigrationThatMayNotAssignItFirstIsNotEnough(String body) {

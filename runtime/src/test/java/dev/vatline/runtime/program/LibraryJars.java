@@ -62,6 +62,19 @@ final class LibraryJars {
                     "META-INF/services/dev.vatline.api.Conversion",
                     "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
         }
+        return with(libraries, files);
+    }
+
+    /** A jar in which the nested class {@code Lib} is a library. */
+    static byte[] withLibMovedOut(Map<String, byte[]> files) {
+        Map<String, byte[]> library = new TreeMap<>(files);
+        library.keySet().removeIf(name -> !name.contains("$Lib"));
+        files.keySet().removeAll(library.keySet());
+        files.put("META-INF/lib/lib.jar", Jars.zip(library));
+        return Jars.zip(files);
+    }
+
+    static byte[] with(List<Class<?>> libraries, Map<String, byte[]> files) {
         libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
         return Jars.zip(files);
     }

@@ -22,7 +22,6 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,17 +174,8 @@ class LibraryStateTest {
     }
 
     private static byte[] withLibrary(String members) {
-        return withLibrary(members, "");
-    }
-
-    static byte[] withLibrary(String members, String ofProgram) {
-        Map<String, byte[]> files = LibraryJars.classes(
-                "", "result = Lib.next();", "public static class Lib { " + members + " }" + ofProgram);
-        Map<String, byte[]> library = new TreeMap<>(files);
-        library.keySet().removeIf(name -> !name.contains("$Lib"));
-        files.keySet().removeAll(library.keySet());
-        files.put("META-INF/lib/lib.jar", Jars.zip(library));
-        return Jars.zip(files);
+        return LibraryJars.withLibMovedOut(
+                LibraryJars.classes("", "result = Lib.next();", "public static class Lib { " + members + " }"));
     }
 
     private static byte[] jar(String name, String field, String body) {

@@ -70,7 +70,11 @@ final class Versions {
 
     /** Runs a version from now on, as an earlier release did that accepted it. */
     void force(String source) {
-        current = LoadedProgram.load(Jars.compile(source));
+        force(Jars.compile(source));
+    }
+
+    void force(byte[] jar) {
+        current = LoadedProgram.load(jar);
         programs.add(current);
     }
 
