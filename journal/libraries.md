@@ -47,7 +47,7 @@ No cheaper rule is right. A memoized serializer and a memoized list of payment i
 independent of unsaved state only if it never sees what another wrote there, and then every turn pays those 200 ms to fill the caches again. Refusing a turn that writes refuses Jackson's first call.
 Saving the writes would mean saving classes, method handles and lambdas, which no other node could read.
 
-So the default is now to refuse. The check runs at `deploy` and `upgrade` only, since it initializes every class that can be reached. A program that is already deployed goes on, and `node --check` lists it.
+So the default is now to refuse. The check runs at `deploy` and `upgrade` only, since it initializes every class that can be reached. A program that is already deployed goes on, and `node --check` lists it. So does the log of a node that starts on an old folder, since an operator can skip that command.
 Two cheaper checks run whenever a jar is loaded. One calls `clear()`, `invalidateAll()` and `reset()` on each library object in a static field, and refuses the program if any works.
 The other refuses a call on it such as `set` or `increment`, unless the result is an object that is used.
 

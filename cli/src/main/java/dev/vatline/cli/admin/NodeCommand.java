@@ -33,7 +33,7 @@ public final class NodeCommand implements Callable<Integer> {
             config.readTls();
             checkWebFiles(config);
             describe(config);
-            FolderCheck.requireWithPrograms(config.data(), config.founding()).forEach(System.out::println);
+            FolderCheck.require(config.data(), config.founding()).forEach(System.out::println);
         } else {
             NodeMain.run(config);
         }

@@ -16,18 +16,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Looks for {@link Obstacle}s in a data folder before this release changes it, while the release that wrote it can still open it. */
 public final class FolderCheck {
     private final Storage storage;
-    private final Consumer<StoredGroup> furtherCheck;
+    private final ProgramsCheck programs = new ProgramsCheck();
     private final Set<String> obstacles = new LinkedHashSet<>();
     private final List<String> notes = new ArrayList<>();
     private int oldReplicas;
 
-    private FolderCheck(Storage storage, Charter founding, Consumer<StoredGroup> furtherCheck) {
-        this.furtherCheck = furtherCheck;
+    private FolderCheck(Storage storage, Charter founding) {
         this.storage = storage;
         byte[] saved = storage.load(Charter.FILE);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
@@ -37,28 +35,16 @@ public final class FolderCheck {
     }
 
     /**
-     * Changes no file, and blocks.
+     * Changes no file, and blocks. It also tries the programs of a folder that an earlier release wrote.
      *
      * @return what an operator should know of the folder
      * @throws CannotMigrateException if a node must not start on it
      */
     public static List<String> require(Path folder, Charter founding) {
-        return require(folder, founding, _ -> {});
-    }
-
-    /** As {@link #require}, but it also takes the time to try the programs that an earlier release deployed. */
-    public static List<String> requireWithPrograms(Path folder, Charter founding) {
-        ProgramsCheck programs = new ProgramsCheck();
-        List<String> notes = new ArrayList<>(require(folder, founding, programs::check));
-        notes.addAll(programs.notes());
-        return notes;
-    }
-
-    private static List<String> require(Path folder, Charter founding, Consumer<StoredGroup> furtherCheck) {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
-        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding, furtherCheck).verdict(folder))
+        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding).verdict(folder))
                 .orElse(List.of("A node is running on " + folder + ", so its data was not checked."));
     }
 
@@ -77,7 +63,7 @@ public final class FolderCheck {
                 try (OfflineRows rows = replica.rows()) {
                     StoredGroup stored = new StoredGroup(group, rows, charter, Settings.DEFAULT);
                     obstacles.addAll(GroupMigrator.obstaclesIn(stored));
-                    furtherCheck.accept(stored);
+                    programs.check(stored);
                 }
             }
         } catch (DamageException | UncheckedIOException | MalformedException e) {
@@ -94,6 +80,7 @@ public final class FolderCheck {
                     "An earlier release wrote %s. This one migrates it when it starts, and there is no way back but a backup."
                             .formatted(folder));
         }
+        notes.addAll(programs.notes());
         return notes;
     }
 }

@@ -8,6 +8,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.TableKeys;
 import dev.vatline.runtime.host.Installation;
+import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
@@ -55,6 +56,7 @@ final class ProgramsCheck {
     }
 
     private void judge(String program, byte[] jar) {
+        HostSettings.standardize();
         LoadedProgram loaded;
         try {
             loaded = LoadedProgram.load(jar);

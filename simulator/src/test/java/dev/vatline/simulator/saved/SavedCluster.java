@@ -320,8 +320,7 @@ final class SavedCluster implements AutoCloseable {
     private void start(Charter founding, Founder founder, Path data) {
         Host host = network.addHost(founder.address().host(), founder.region(), new Peer.Node(founder.name()));
         Loop loop = process.newLoop();
-        assertThat(FolderCheck.requireWithPrograms(data, founding))
-                .noneMatch(note -> note.contains("could not be checked"));
+        assertThat(FolderCheck.require(data, founding)).noneMatch(note -> note.contains("could not be checked"));
         DataFolder folder = DataFolder.open(data, founding.identity(), founder.name());
         boolean isNew = folder.storage().groups().isEmpty();
         Node node = Node.start(

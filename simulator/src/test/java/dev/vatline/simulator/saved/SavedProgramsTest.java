@@ -28,6 +28,7 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third release wrote the saved folder by {@link #deployPrograms}. It accepted what this one refuses. */
 class SavedProgramsTest {
@@ -76,12 +77,28 @@ class SavedProgramsTest {
                 Founding.charter("saved", new Layout(1, Placement.REGION, 2), Tokens.digest("none"), List.of(only));
         var before = SavedFolders.contents(data);
 
-        assertThat(FolderCheck.requireWithPrograms(data, founding))
+        assertThat(FolderCheck.require(data, founding))
                 .filteredOn(note -> note.startsWith("The program"))
                 .singleElement()
                 .asString()
                 .contains("The program counting", "--vouch cache:lib.Ids.last");
         assertThat(SavedFolders.contents(data)).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "libraries are judged only at a deploy or an upgrade",
+            withExceptions = AssertionError.class)
+    void aLibraryThatAnEarlierReleaseDeployedGivesNoIdTwice() throws IOException {
+        SavedFolders.copy("format-3-programs", data);
+        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)));
+                Client client = cluster.client(options -> options)) {
+            Promise<String> next = client.lookup("counter", Books.class).show();
+            cluster.settle();
+            // Its first call, before the folder was saved, got the id 1.
+            String answer = cluster.total(Census::parkedTurns) > 1 ? "parked, beside the sleeper" : client.await(next);
+            assertThat(answer).doesNotEndWith("since 1");
+        }
     }
 
     void deployPrograms(Path folder) throws IOException {
