@@ -25,9 +25,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Lists the programs that an earlier release's kernels run, and that this release would refuse. It loads each one's jar. */
+/** Lists the programs that an earlier release deployed, and that this release would refuse. It loads each one's jar. */
 final class ProgramsCheck {
     private static final int OWNER_BYTES = 1 + Long.BYTES;
+
+    /** The part of a program's registration that says which jar runs. Versions count from one, and zero is none. */
+    private record Versions(List<String> digests, int current) {}
 
     private final Set<List<String>> seen = new HashSet<>();
     private final List<String> notes = new ArrayList<>();
@@ -43,6 +46,13 @@ final class ProgramsCheck {
                             kernel,
                             keyOf(row),
                             read(kernel, row, Installation.class).current()));
+            // One that has no vat yet is installed nowhere.
+            hostRows(kernel, "programs").forEach(row -> {
+                Versions versions = read(kernel, row, Versions.class);
+                if (versions.current() > 0) {
+                    check(kernel, keyOf(row), versions.digests().get(versions.current() - 1));
+                }
+            });
         }
     }
 
