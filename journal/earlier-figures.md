@@ -87,3 +87,17 @@ Three runs each, in turn, on a 32-core machine that ran nothing else. Several co
 | | p99, ms | 12,292, 732, 609 | 766, 541, 681 |
 
 The capacity in `overload surge` is a fifth or more below the first release's.
+
+## Against the second release
+
+Three runs each, in turn, with nothing else on a 32-core AMD EPYC machine. Commit 6116c762 has nearly all of the [fixes](bugs.md).
+
+| `./vatline bench` | Figure | cedfcb98 | 6116c762 |
+|---|---|---|---|
+| `calls`, four cores | Thousands a second | 240, 172, 222 | 192, 189, 128 |
+| `calls --replicas 3`, four cores | The same | 128, 103, 147 | 141, 104, 103 |
+| `chain --load peak`, eight cores | p50, ms | 459, 466, 465 | 461, 469, 465 |
+| | p99, ms (aim 506) | 492, 495, **537** | 486, **514**, 502 |
+| | Packets a call | 4.3, 3.7, 3.8 | 4.6, 4.5, 4.3 |
+
+The medians of `calls` are 15% and 18% lower, though both lie within the release's range. The later fixes, up to d7d51828, gave 177, 153 and 139 in `calls`, against 173, 194 and 142 without them.
