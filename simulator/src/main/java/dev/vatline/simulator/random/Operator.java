@@ -154,8 +154,11 @@ final class Operator {
             retiring.finishAfterLoss();
         }
         world.settle();
-        int lost = world.map().heirs().getFirst().abandoned();
-        homes.replaceAll((_, kernel) -> kernel < 0 ? kernel : lost);
+        // A region whose kernels had all been retired to another takes none with it.
+        if (!world.map().heirs().isEmpty()) {
+            int lost = world.map().heirs().getFirst().abandoned();
+            homes.replaceAll((_, kernel) -> kernel < 0 ? kernel : lost);
+        }
         for (int kernel : world.kernelIds()) {
             for (Fact fact : world.kernel(kernel)
                     .examine(Query.of(Range.all(Space.VATS)))
