@@ -107,6 +107,12 @@ final class KernelChoice {
         return isPlaced() && map().kernel(kernel()).holders().indexOf(node) == 0;
     }
 
+    /** Whether its kernel has been abandoned, and the options now lead to another. */
+    boolean mustChooseAgain() {
+        Integer wanted = options.kernel();
+        return isAbandoned() && (wanted == null || map().successorOf(map().destinationOf(wanted)) != kernel);
+    }
+
     boolean isAbandoned() {
         return isPlaced() && map().isAbandoned(kernel());
     }

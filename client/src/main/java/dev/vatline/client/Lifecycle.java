@@ -130,8 +130,8 @@ final class Lifecycle {
                     // Read the failure before the asking session ends, or it would be listed as unobserved.
                     Failure failure = kernel.failure().orElse(null);
                     asking.onLoop(asking::leave);
-                    if (failure != null && failure.type().equals("Abandoned")) {
-                        // The name's shard is on its way to another kernel.
+                    if (failure != null && (failure.type().equals("Abandoned") || asking.route.mustChooseAgain())) {
+                        // The kernel that was asked has been lost, or the name's shard is on its way to another.
                         findSessionLater(name);
                         return;
                     }
