@@ -99,3 +99,11 @@ The later start of a client moved `SurgeTest`'s one seed past its [chancy bound]
 
 **Left open.** A connection can outlast the sleep, as that of a client on the same machine does, or an idle WebSocket. Its calls see the stale time until the next round. Only asking a peer for each call would show that, which adds a round trip between regions
 where a region has one node. And a machine that wakes with no peer in reach sees just what one that is cut off sees, and that one must go on.
+
+## Clocks that jump in turn
+
+A test on real processes stepped three clocks by two days, one after another, and a timer of a day fired within seconds. The simulator shows how. The first node compares clocks at once, is outvoted, and goes on by the old time. The others then jump and follow,
+but it learns that only at its next round, and a timer that it set meanwhile is overdue then. Keys last, since a step does not count toward their lives.
+
+That is within the stated rules, but still a known issue, since every clock is right by then. A node that steps could tell its peers, which would cut the ten seconds to about one, and was not tried. To end it, a node with a fast clock would have to ask before every turn.
+`ClocksTest` has both cases.

@@ -279,6 +279,27 @@ class ClocksTest {
         assertLastsItsTime(TWO_DAYS);
     }
 
+    @Test
+    void clocksThatJumpInTurnAreFollowedAtTheNextComparisonAndExpireNoKey() {
+        start(threeNodes());
+        stepTheLeadersClockAndThenTheOthers();
+        client.await(client.once("invoice-2", () -> desk.note("paid again")));
+        world.run(Duration.ofSeconds(11));
+
+        assertThat(client.await(desk.time())).isCloseTo(world.now().plus(TWO_DAYS), within(1, ChronoUnit.SECONDS));
+        client.await(client.once("invoice-2", () -> desk.note("paid again")));
+        assertThat(notes()).containsOnlyOnce("paid again");
+    }
+
+    @Test
+    @ExpectedToFail("the leader's clock was outvoted, and it learns of the others' jumps only at its next comparison")
+    void aTimerThatIsSetJustAfterClocksHaveJumpedInTurnLastsItsTime() {
+        start(threeNodes());
+        stepTheLeadersClockAndThenTheOthers();
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
     /** Both clocks of a suspended virtual machine stand still, so it sees nothing. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -412,6 +433,12 @@ class ClocksTest {
         world.nodes().stream().skip(1).forEach(node -> node.setClockError(TWO_DAYS));
         world.run(Duration.ofSeconds(2));
         world.node("east-0").resume();
+    }
+
+    private void stepTheLeadersClockAndThenTheOthers() {
+        world.leaderOf(0).setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(2));
+        world.nodes().forEach(node -> node.setClockError(TWO_DAYS));
     }
 
     private Promise<Void> pay() {
