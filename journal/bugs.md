@@ -78,6 +78,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
 - [A move does not settle behind another vat's call that was relayed to a silent kernel](bug-move-settles-behind-a-relayed-frame.md)
 - [A move onto wrong folders ended if one of its old nodes was down](bug-move-with-no-way-back-was-settled.md)
+- [A move of two replicas had no way back from another region](bug-two-replicas-had-no-way-back.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](bug-move-parks-a-first-release-set.md)
 - [A move ran timers out of order](bug-move-reordered-timers.md)
 - [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)

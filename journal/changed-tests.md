@@ -466,7 +466,7 @@ That refusal, and no longer `SessionEnded`, is now what ends the old cluster's c
 | `RetiringOperator` | It also reopens kernels, and retires them out of regions that may be lost | Stricter |
 | `RetirementTest`, `MapInTwoRegionsTest`, `PlacementTest`, `LossOfARetiringKernelTest`, the audit's `retire` | They wait for a kernel to be closed and in its heir's region, and not for it to be gone. An old session stays in it | As strict |
 | `SpreadRetirementTest` | A lost region's kernels are retired before its nodes are drained. A kernel that is reopened stays in its new region | The stated behaviour |
-| `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `WrongFolderTest.soItDoesIfOnlyTwoOfItsReplicasMove` | Deleted | A kernel that is retired within its region moves no replica. The cases between regions remain |
+| `ForgottenPastTest.norDoesOneThatIsBeingRetired`, `WrongFolderTest.soItDoesIfOnlyTwoOfItsReplicasMove` | Deleted | A kernel that is retired within its region moves no replica. The cases between regions remain, and `WrongFolderTest.aMoveOfTwoReplicas*` reach the second's state in other ways |
 | `LibrariesTest.aFailedTurn*`, which was expected to fail | Its program is the first case of `LibraryStateTest`, and must be refused. The tests of caches vouch for theirs, and one static `MutableInt` became a `Fraction` | [The input is refused](libraries.md#static-state) |
 
 ## When kernels that ran ahead began to wait for the map

@@ -12,7 +12,7 @@ Its 13 records, of 179,351 requests, 301,306 deliveries and 91 faults and change
 | c9c3813b | A storm under `spread` without `run_ahead`. Lost writes after an early release, with it. Backups among moves. All three releases' tutorials |
 
 Of the 134 cases of known bugs, 130 passed on those commits, and three were not run: two on slow links and one on large POSTs. The other shows a [contradicted kernel that stays down](bug-a-contradicted-kernel-stays-down.md), which is now stated behaviour.
-Three passed only after this check changed them, and nobody else has reviewed those changes:
+Three passed only after this check changed them, and a second reader found the first two as strict. The third no longer meets [clocks that jump in turn](clocks.md#clocks-that-jump-in-turn), which now have tests of their own:
 
 | Case | Change |
 |---|---|
@@ -25,7 +25,7 @@ In 60 runs either region was lost while a closed kernel moved between them, and 
 
 Reading found one wrong answer, which is fixed. If an earlier release had accepted a swap of two parameters and rolled it back, and the program's shard was then abandoned, the swap was accepted again.
 The [changed tests](changed-tests.md) of founding, restores, clocks, closed kernels, migrations, running ahead and decisions were as strict as before, or assert what the guarantees now state.
-No test remains of a move in which exactly two replicas land on wrong folders.
+No test remained of a move in which exactly two replicas land on wrong folders. A new one [found a bug](bug-two-replicas-had-no-way-back.md).
 
 ## For the third release
 

@@ -1,6 +1,8 @@
 package dev.vatline.node.map;
 
 import dev.vatline.node.balance.Shift;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +37,15 @@ record Retreats(CharterDraft draft, CheckIns roll) {
                             /* leaving= */ seat.replicas())
                     : seat;
         }
-        // A seat does not say which replicas are new, so each region just keeps its count.
+        // A seat does not say which replicas are new, so each region keeps its count where it can.
+        boolean mayChangeRegion = seat.kernel() != Charter.KEEPERS && draft.layout.placement() == Placement.REGION;
         List<Integer> left = new ArrayList<>(doubtful);
         Seat back = seat;
         for (int to : sound) {
             Optional<Integer> from = left.stream()
                     .filter(node -> draft.regionOf(node).equals(draft.regionOf(to)))
-                    .findFirst();
+                    .findFirst()
+                    .or(() -> mayChangeRegion ? left.stream().findFirst() : Optional.empty());
             if (from.isPresent()) {
                 left.removeIf(from.get()::equals);
                 back = new Shift(back, from.get(), to).result();

@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -115,9 +116,7 @@ class WrongFolderTest {
         List<SimulatedNode> west = world.nodesIn("west");
         new Operator(world, "east").amend(new Amendment.Retire(List.of(kernel), "west"));
         world.runUntil(() -> !seat().leaving().isEmpty());
-        List<Image> real = west.stream().map(SimulatedNode::saveDisk).toList();
-        west.forEach(SimulatedNode::destroy);
-        putBack(west, List.of());
+        List<Image> real = restartOnEmptyFolders(west);
         assertThat(seat()).isEqualTo(home);
 
         putBack(west, real);
@@ -142,6 +141,79 @@ class WrongFolderTest {
         new Operator(world, "east").await(reports -> reports.map().isRetired(kernel));
         kernel = 0;
         assertThat(count(2)).isEqualTo(2);
+    }
+
+    /** The drain of a silent node overtakes that of another, so two of the three replicas are on their way. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void aMoveOfTwoReplicasGoesBackIfBothTargetsRestartOnThem(long seed) {
+        start(World.plan().seed(seed).nodesPerRegion(5), 6);
+        Seat home = seat();
+        List<SimulatedNode> old =
+                home.replicas().stream().map(world.nodes()::get).toList();
+        var _ = world.network()
+                .partition(
+                        old.stream().map(SimulatedNode::host).toList(),
+                        world.nodesIn("west").stream()
+                                .filter(node -> !old.contains(node))
+                                .map(SimulatedNode::host)
+                                .toList());
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Drain(old.get(1).name()));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        old.get(2).crash();
+        operator.amend(new Amendment.Drain(old.get(2).name()));
+        List<SimulatedNode> targets = awaitTwoTargets(home);
+        List<Image> real = restartOnEmptyFolders(targets);
+        assertThat(seat().holders()).containsExactlyInAnyOrderElementsOf(home.replicas());
+        assertThat(count(2)).isEqualTo(2);
+
+        putBack(targets, real);
+        assertThat(count(3)).isEqualTo(3);
+        operator.await(
+                reports -> old.stream().skip(1).allMatch(node -> reports.map().hasRemoved(node.name())));
+    }
+
+    /** It is retired while its cluster is gathered, so one replica is in its heir's region already. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void aMoveOfTwoReplicasGoesBackFromAnotherRegion(long seed) {
+        start(World.plan().seed(seed).spreadReplicas(), 1);
+        kernel = 2;
+        Seat home = seat();
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Place(Placement.REGION));
+        // It is held up until the targets' own kernels have settled, since only those can show a wrong folder.
+        world.node("east-0").crash();
+        world.node("east-1").crash();
+        world.run(A_WHILE);
+        operator.amend(new Amendment.Retire(List.of(kernel), "west"));
+        world.heal();
+        List<SimulatedNode> targets = awaitTwoTargets(home);
+        List<Image> real = restartOnEmptyFolders(targets);
+        assertThat(seat().holders()).map(world.nodes()::get).doesNotContainAnyElementsOf(targets);
+
+        putBack(targets, real);
+        operator.await(reports -> reports.map().isRetired(kernel));
+        assertThat(serves()).isTrue();
+    }
+
+    private List<SimulatedNode> awaitTwoTargets(Seat home) {
+        world.runUntil(() -> seat().leaving().size() == 2);
+        List<SimulatedNode> targets = seat().replicas().stream()
+                .filter(node -> !home.replicas().contains(node))
+                .map(world.nodes()::get)
+                .toList();
+        assertThat(targets).hasSize(2);
+        return targets;
+    }
+
+    /** Returns their real folders. */
+    private List<Image> restartOnEmptyFolders(List<SimulatedNode> nodes) {
+        List<Image> real = nodes.stream().map(SimulatedNode::saveDisk).toList();
+        nodes.forEach(SimulatedNode::destroy);
+        putBack(nodes, List.of());
+        return real;
     }
 
     /** Its only old node is away just when the move would end. */
