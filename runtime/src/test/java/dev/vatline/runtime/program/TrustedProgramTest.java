@@ -32,11 +32,11 @@ class TrustedProgramTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            while (count > 0) {}                                                        | | 50 | it ran for more than 50 ms
+            while (count > 0) {}                                                        | | 50 | it ran for more than
             while (count > 0) { try { while (count > 0) {} } catch (Throwable t) {} }   | | 50 | it ran for more than
             while (count > 0) { try { while (count > 0) {} } finally { continue; } }    | | 50 | it ran for more than
             `"".matches("(|)".repeat(60) + "(?!)");`                                    | | 50 | it ran for more than
-            Thread.sleep(Long.MAX_VALUE);                                               | | 50 | it ran for more than
+            Thread.sleep(Long.MAX_VALUE);                                               | | 50 | it ran for more than 50 ms
             new java.util.concurrent.CompletableFuture<>().join();                      | | 50 | it ran for more than
             synchronized (App.class) { while (count > 0) {} }                           | | 50 | it ran for more than
             down(); | void down() { try { down(); } catch (Throwable t) { down(); } }      | 60000 | nested more than 1000 deep
