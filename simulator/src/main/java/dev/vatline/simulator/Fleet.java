@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import dev.vatline.node.charter.Zones;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -51,7 +52,7 @@ final class Fleet {
         for (String region : plan.regions) {
             for (int rank = 0; rank < plan.nodesPerRegion; rank++) {
                 String name = region + "-" + rank;
-                founders.add(new Founder(name, region, Host.addressOf(name)));
+                founders.add(new Founder(name, region, Zones.inTurn(rank, plan.zones), Host.addressOf(name)));
             }
         }
         Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);

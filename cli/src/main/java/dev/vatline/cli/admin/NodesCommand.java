@@ -1,5 +1,8 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.node.admin.ZoneWarnings;
+import java.util.Optional;
+import java.util.Map;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline nodes}. */
-@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster.")
+@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster, and give them zones.")
 public final class NodesCommand {
     private static final int STILL_UNDER_WAY = 3;
 
@@ -64,10 +67,11 @@ public final class NodesCommand {
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "REGION", description = "An existing region, or a new one.") String region,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
+@Option(names = "--zone", paramLabel = "ZONE", description = "Needed in a region that has zones.") Optional<String> zone,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
-                new Amendment.Add(name, region, Address.parse(address)),
+                new Amendment.Add(name, region, zone.orElse(""), Address.parse(address)),
                 reports -> hasJoined(name, reports),
                 name + " has joined.");
     }
@@ -107,12 +111,28 @@ public final class NodesCommand {
             @Parameters(paramLabel = "DEAD", description = "The node that is gone for good.") String dead,
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
+@Option(names = "--zone", paramLabel = "ZONE", description = "Unless it is in the dead node's.") Optional<String> zone,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
-                new Amendment.Replace(dead, name, Address.parse(address)),
+                new Amendment.Replace(dead, name, zone.orElse(""), Address.parse(address)),
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
+    }
+
+    @Command(name = "zone", description = "Put nodes in zones, and move apart the replicas that then share one.")
+    int zone(
+            @Parameters(arity = "1..*", paramLabel = "NAME=ZONE", description = "Name a whole region at once, so that no replica moves twice.") Map<String, String> zones,
+            @Mixin Change change)
+            throws IOException, InterruptedException {
+        List<Amendment.Zone.Assignment> assignments = zones.entrySet().stream()
+                .map(entry -> new Amendment.Zone.Assignment(entry.getKey(), entry.getValue()))
+                .toList();
+        return change.make(
+                new Amendment.Zone(assignments),
+                reports -> reports.map().members().stream().allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
+                        && new ZoneWarnings(reports).isSettled(),
+                "The replicas are as far apart as the zones allow. `vatline status` names any kernel that one zone could stop.");
     }
 
     /** A name is never used twice, so a mistake is best found before it is saved. A node that starts later checks itself. */
