@@ -109,3 +109,11 @@ Each was repeated once, unchanged, and the record on the same seed. The counts a
 | Tokens and connections | In the audit, a revoked token was cut off on every node, and a token reached only its names. In the cases, the bad inputs that once ended nodes no longer do, and a second process under a node's name loses no commit. | TLS |
 
 The test kit, and the refusal of a bad configuration, were not checked at all.
+
+## At 1347ca75
+
+Thirteen records passed on seeds 142054 and 142055, with 220,948 deliveries under 93 faults and changes. They were four storms, early release, a region away, two of `abandon`, a backup among moves,
+`init`, and upgrades from all three releases. So did the three releases' tutorials, the demo, and `bench chain --load peak` with and without `--spread`.
+
+The audit was not run whole. At 9bb3864d, with three audits sharing eight cores, `faults`, `spread`, `single` and `pasts` had no violation. In `moves`, seed 811503, two `vats move` commands found no session
+within 30 s, and said that they had not run. That seed passed at 2a1fa3fa, on more cores. Slow restarts are suspected, but the cause was not found.
