@@ -212,7 +212,11 @@ record ClusterFiles(Path folder) {
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {
         String members = nodes.entrySet().stream()
                 .map(node -> "  { name = \"%s\", region = \"%s\", %saddress = \"%s\" },"
-                        .formatted(node.getValue().name(), node.getValue().region(), zoneSetting(plan.zoneOf(node.getValue())), node.getKey()))
+                        .formatted(
+                                node.getValue().name(),
+                                node.getValue().region(),
+                                zoneSetting(plan.zoneOf(node.getValue())),
+                                node.getKey()))
                 .collect(Collectors.joining("\n"));
         return """
                 [cluster]

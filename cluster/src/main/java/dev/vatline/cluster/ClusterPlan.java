@@ -28,7 +28,7 @@ public final class ClusterPlan {
 
     private final int nodes;
     private @Nullable List<String> regions;
-private int zones;
+    private int zones;
     private int replicas;
     private boolean spread;
     private int kernelsPerNode = 1;
@@ -71,7 +71,9 @@ private int zones;
 
     /** Deals each region's nodes in turn to this many zones, named {@code a}, {@code b} and so on. There are none unless set. */
     public ClusterPlan zones(int count) {
-        require(count >= 0 && count <= Zones.MOST_LETTERED, "a local region has 0 to " + Zones.MOST_LETTERED + " zones, not " + count);
+        require(
+                count >= 0 && count <= Zones.MOST_LETTERED,
+                "a local region has 0 to " + Zones.MOST_LETTERED + " zones, not " + count);
         zones = count;
         return this;
     }
@@ -187,7 +189,8 @@ private int zones;
 
     /** The shape as one line, which {@link #parse} reads. */
     String shapeLine() {
-        return nodes + " " + String.join(",", regions()) + " " + replicas + " " + spread + " " + kernelsPerNode + (zones == 0 ? "" : " " + zones);
+        return nodes + " " + String.join(",", regions()) + " " + replicas + " " + spread + " " + kernelsPerNode
+                + (zones == 0 ? "" : " " + zones);
     }
 
     static ClusterPlan parse(String shapeLine) {
@@ -196,7 +199,7 @@ private int zones;
         return of(Integer.parseInt(words[0]))
                 .regions(List.of(words[1].split(",", -1)))
                 .zones(words.length == 6 ? Integer.parseInt(words[5]) : 0)
-.replicas(Integer.parseInt(words[2]))
+                .replicas(Integer.parseInt(words[2]))
                 .spread(Boolean.parseBoolean(words[3]))
                 .kernelsPerNode(Integer.parseInt(words[4]));
     }

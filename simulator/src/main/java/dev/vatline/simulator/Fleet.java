@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import dev.vatline.node.charter.Zones;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -11,6 +10,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Peer;

@@ -30,7 +30,7 @@ public final class Plan {
     long seed = 1;
     List<String> regions = List.of("east", "west", "south");
     int nodesPerRegion = 3;
-int zones;
+    int zones;
     int replicas = 3;
     int kernelsPerNode = 1;
     Placement placement = Placement.REGION;

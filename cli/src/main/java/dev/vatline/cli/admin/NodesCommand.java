@@ -1,11 +1,9 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.node.admin.ZoneWarnings;
-import java.util.Optional;
-import java.util.Map;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.ZoneWarnings;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -16,6 +14,8 @@ import dev.vatline.platform.wire.FromNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,7 +67,8 @@ public final class NodesCommand {
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "REGION", description = "An existing region, or a new one.") String region,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
-@Option(names = "--zone", paramLabel = "ZONE", description = "Needed in a region that has zones.") Optional<String> zone,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "Needed in a region that has zones.")
+                    Optional<String> zone,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
@@ -111,7 +112,8 @@ public final class NodesCommand {
             @Parameters(paramLabel = "DEAD", description = "The node that is gone for good.") String dead,
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
-@Option(names = "--zone", paramLabel = "ZONE", description = "Unless it is in the dead node's.") Optional<String> zone,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "Unless it is in the dead node's.")
+                    Optional<String> zone,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
@@ -122,7 +124,11 @@ public final class NodesCommand {
 
     @Command(name = "zone", description = "Put nodes in zones, and move apart the replicas that then share one.")
     int zone(
-            @Parameters(arity = "1..*", paramLabel = "NAME=ZONE", description = "Name a whole region at once, so that no replica moves twice.") Map<String, String> zones,
+            @Parameters(
+                            arity = "1..*",
+                            paramLabel = "NAME=ZONE",
+                            description = "Name a whole region at once, so that no replica moves twice.")
+                    Map<String, String> zones,
             @Mixin Change change)
             throws IOException, InterruptedException {
         List<Amendment.Zone.Assignment> assignments = zones.entrySet().stream()
@@ -130,7 +136,8 @@ public final class NodesCommand {
                 .toList();
         return change.make(
                 new Amendment.Zone(assignments),
-                reports -> reports.map().members().stream().allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
+                reports -> reports.map().members().stream()
+                                .allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
                         && new ZoneWarnings(reports).isSettled(),
                 "The replicas are as far apart as the zones allow. `vatline status` names any kernel that one zone could stop.");
     }

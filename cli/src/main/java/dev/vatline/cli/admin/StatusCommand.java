@@ -44,7 +44,7 @@ public final class StatusCommand implements Callable<Integer> {
     record NodeRow(
             String name,
             String region,
-String zone,
+            String zone,
             String address,
             String state,
             long leads,
@@ -132,7 +132,7 @@ String zone,
         return new NodeRow(
                 node.name(),
                 node.region(),
-node.zone(),
+                node.zone(),
                 node.address().toString(),
                 report == null ? "silent" : node.standing().name().toLowerCase(Locale.ROOT),
                 replicas.stream()
@@ -177,7 +177,7 @@ node.zone(),
             NodeReport report = node.report;
             nodes.add(
                     node.name,
-node.zone.isEmpty() ? node.region : node.region + "/" + node.zone,
+                    node.zone.isEmpty() ? node.region : node.region + "/" + node.zone,
                     node.address,
                     node.state,
                     node.leads,

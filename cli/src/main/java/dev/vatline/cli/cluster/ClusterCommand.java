@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
         description = "Run a cluster on this machine, and inject faults into it.",
         subcommands = {UpCommand.class, LocalStatusCommand.class})
 public final class ClusterCommand {
-    private static final String SIDE = "A node, a zone such as eu/a, a region, client, any, or elsewhere (any other region).";
+    private static final String SIDE =
+            "A node, a zone such as eu/a, a region, client, any, or elsewhere (any other region).";
     private static final String NODES = "Nodes, zones such as eu/a, or regions, by name.";
 
     @Command(name = "down", description = "Stop every node. The data stays for the next 'up'.")
@@ -72,7 +73,9 @@ public final class ClusterCommand {
             throws IOException {
         changeConditions(cluster -> {
             String rest = cluster.regions().contains(one) ? Rule.ELSEWHERE : Rule.ANYONE;
-            return new Sides(cluster).between(one, other == null ? rest : other).change(cluster.conditions(), oneWay, Conditions::withOneWayPartition);
+            return new Sides(cluster)
+                    .between(one, other == null ? rest : other)
+                    .change(cluster.conditions(), oneWay, Conditions::withOneWayPartition);
         });
     }
 

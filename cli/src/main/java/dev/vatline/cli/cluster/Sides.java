@@ -40,7 +40,8 @@ record Sides(LocalCluster cluster) {
         String[] parts = name.split("/", 2);
         List<LocalNode> nodes = cluster.nodesIn(parts[0], parts[1]);
         if (nodes.isEmpty() || parts[1].isEmpty()) {
-            throw new IllegalArgumentException("there is no zone \"" + name + "\"; 'cluster up --zones 3' makes eu/a, eu/b, eu/c and so on");
+            throw new IllegalArgumentException(
+                    "there is no zone \"" + name + "\"; 'cluster up --zones 3' makes eu/a, eu/b, eu/c and so on");
         }
         return nodes;
     }
@@ -57,7 +58,8 @@ record Sides(LocalCluster cluster) {
         Stream<String> neighbours = cluster.nodesIn(inside.getFirst().region()).stream()
                 .filter(node -> !inside.contains(node))
                 .map(LocalNode::name);
-        return Stream.concat(neighbours, Stream.of(Rule.ELSEWHERE, LocalCluster.CLIENT)).toList();
+        return Stream.concat(neighbours, Stream.of(Rule.ELSEWHERE, LocalCluster.CLIENT))
+                .toList();
     }
 
     private static boolean isZone(String name) {

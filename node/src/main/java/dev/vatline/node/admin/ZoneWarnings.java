@@ -18,13 +18,15 @@ public final class ZoneWarnings {
 
     public ZoneWarnings(AdminReply.Reports reports) {
         members = reports.map().members();
-        seats = Stream.concat(Stream.of(reports.keepers()), reports.map().liveKernels().stream()).toList();
+        seats = Stream.concat(Stream.of(reports.keepers()), reports.map().liveKernels().stream())
+                .toList();
         zones = new Zones(reports.map().nodes());
     }
 
     /** Whether every replica has arrived in as good a zone as the nodes allow. */
     public boolean isSettled() {
-        return problems().isEmpty() && seats.stream().allMatch(seat -> seat.leaving().isEmpty());
+        return problems().isEmpty()
+                && seats.stream().allMatch(seat -> seat.leaving().isEmpty());
     }
 
     /** What the cluster will mend by itself. */
@@ -42,17 +44,26 @@ public final class ZoneWarnings {
     List<String> notices() {
         Map<String, List<String>> stopped = new TreeMap<>();
         for (Seat seat : seats) {
-            zones.ableToStop(seat).ifPresent(zone -> stopped.computeIfAbsent(zone, _ -> new ArrayList<>()).add(Charter.show(seat.kernel())));
+            zones.ableToStop(seat)
+                    .ifPresent(zone -> stopped.computeIfAbsent(zone, _ -> new ArrayList<>())
+                            .add(Charter.show(seat.kernel())));
         }
         List<String> notices = new ArrayList<>();
-        stopped.forEach((zone, groups) -> notices.add("the loss of the zone %s would stop %s".formatted(zone, String.join(", ", groups))));
-        List<String> zonedRegions = members.stream().map(Member::region).distinct().filter(zones::areUsedIn).toList();
+        stopped.forEach((zone, groups) ->
+                notices.add("the loss of the zone %s would stop %s".formatted(zone, String.join(", ", groups))));
+        List<String> zonedRegions = members.stream()
+                .map(Member::region)
+                .distinct()
+                .filter(zones::areUsedIn)
+                .toList();
         List<String> unknown = members.stream()
                 .filter(node -> node.zone().isEmpty() && zonedRegions.contains(node.region()))
                 .map(Member::name)
                 .toList();
         if (!unknown.isEmpty()) {
-            notices.add("these nodes have no zone, though others of their region do: %s. See `vatline nodes zone --help`".formatted(Health.someOf(unknown)));
+            notices.add(
+                    "these nodes have no zone, though others of their region do: %s. See `vatline nodes zone --help`"
+                            .formatted(Health.someOf(unknown)));
         }
         return notices;
     }

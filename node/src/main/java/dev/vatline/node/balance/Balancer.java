@@ -1,8 +1,8 @@
 package dev.vatline.node.balance;
 
-import dev.vatline.node.charter.Zones;
 import dev.vatline.node.balance.LoadTable.Slot;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,7 +36,7 @@ public final class Balancer {
             .thenComparingDouble(Option::peak);
 
     private final LoadTable table;
-private final Zones zones;
+    private final Zones zones;
     private final boolean isCalm;
     private final Map<Slot, List<Seat>> movable = new HashMap<>();
     private final Map<Slot, Seat> heaviest = new HashMap<>();
@@ -47,7 +47,7 @@ private final Zones zones;
 
     private Balancer(LoadTable table, Zones zones, List<Seat> seats, boolean isCalm) {
         this.table = table;
-this.zones = zones;
+        this.zones = zones;
         this.isCalm = isCalm;
         for (Seat seat : seats) {
             for (int node : seat.replicas()) {
@@ -113,7 +113,7 @@ this.zones = zones;
                 others.stream().filter(node -> leads && seat.replicas().contains(node));
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
-.filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
+                .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
         return Stream.concat(
                         followers,

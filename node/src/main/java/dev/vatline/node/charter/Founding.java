@@ -1,7 +1,5 @@
 package dev.vatline.node.charter;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
@@ -15,11 +13,13 @@ import dev.vatline.runtime.Grant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +40,12 @@ public final class Founding {
     private final Layout layout;
     private final List<Member> nodes = new ArrayList<>();
     private final Map<String, List<Integer>> nodesByRegion = new LinkedHashMap<>();
-private final Zones zones = new Zones(nodes);
-private final int[] followersOn;
+    private final Zones zones = new Zones(nodes);
+    private final int[] followersOn;
 
     private Founding(Layout layout, List<Founder> founders) {
         this.layout = layout;
-followersOn = new int[founders.size()];
+        followersOn = new int[founders.size()];
         for (Founder founder : founders) {
             int id = nodes.size();
             nodes.add(new Member(id, founder.name, founder.region, founder.zone, founder.address, Standing.ACTIVE));
@@ -95,10 +95,10 @@ followersOn = new int[founders.size()];
         Encoder out = new Encoder(1024).tag(1).number(origin == null ? 0 : origin.backup() ^ origin.attempt());
         of.layout().write(out);
         if (of.map().hasZones()) {
-of.map().write(out);
-} else {
-of.map().writeWithoutZones(out);
-}
+            of.map().write(out);
+        } else {
+            of.map().writeWithoutZones(out);
+        }
         of.keepers().write(out);
         out.list(of.firstMembers(), (members, to) -> to.list(members, (node, _) -> to.number(node)));
         out.list(of.tokens(), Token::write).number(of.restoredKernels());
@@ -119,7 +119,8 @@ of.map().writeWithoutZones(out);
         nodesByRegion.forEach((region, members) -> {
             for (int member : zones.areUsedIn(region) ? members : List.<Integer>of()) {
                 if (nodes.get(member).zone().isEmpty()) {
-                    throw new IllegalArgumentException("%s needs a zone, since other nodes of %s have one".formatted(nodes.get(member).name(), region));
+                    throw new IllegalArgumentException("%s needs a zone, since other nodes of %s have one"
+                            .formatted(nodes.get(member).name(), region));
                 }
             }
             if (members.size() < layout.nodesPerRegion()) {
@@ -156,7 +157,8 @@ of.map().writeWithoutZones(out);
             for (int step = 0; step < layout.replicas(); step++) {
                 replicas.add(
                         switch (layout.placement()) {
-                            case REGION -> step == 0 ? around(membersOf(region), rank) : follower(region, rank + step, replicas);
+                            case REGION ->
+                                step == 0 ? around(membersOf(region), rank) : follower(region, rank + step, replicas);
                             case SPREAD, SPREADING -> around(membersOf(around(regions, regionRank + step)), rank);
                         });
             }
@@ -189,7 +191,8 @@ of.map().writeWithoutZones(out);
                 if (rank < members.size() && keepers.size() < layout.replicas()) {
                     keepers.add(members.stream()
                             .filter(node -> !keepers.contains(node))
-                            .filter(zones.mayJoin(keepers, nodes.get(members.getFirst()).region()))
+                            .filter(zones.mayJoin(
+                                    keepers, nodes.get(members.getFirst()).region()))
                             .findFirst()
                             .orElseThrow());
                 }

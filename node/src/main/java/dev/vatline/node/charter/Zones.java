@@ -52,7 +52,8 @@ public record Zones(List<Member> nodes) {
                 .filter(node -> {
                     List<Integer> others = othersThan(node, seat);
                     int beside = countBeside(node, others);
-                    return beside > 0 && beside > fewestBeside(others, nodes.get(node).region());
+                    return beside > 0
+                            && beside > fewestBeside(others, nodes.get(node).region());
                 })
                 .findFirst();
     }
@@ -68,7 +69,8 @@ public record Zones(List<Member> nodes) {
 
     /** Whether any node that stays in a region has a zone. */
     public boolean areUsedIn(String region) {
-        return nodes.stream().anyMatch(node -> staysIn(region, node) && !node.zone().isEmpty());
+        return nodes.stream()
+                .anyMatch(node -> staysIn(region, node) && !node.zone().isEmpty());
     }
 
     /** How many of these replicas are in a node's zone. */

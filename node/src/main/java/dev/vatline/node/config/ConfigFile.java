@@ -241,7 +241,11 @@ public final class ConfigFile {
         List<Founder> founders = new ArrayList<>();
         Set<Object> taken = new HashSet<>();
         for (Section node : cluster.sections("nodes", "name", "region", "zone", "address")) {
-            Founder founder = new Founder(node.label("name"), node.label("region"), node.has("zone") ? node.label("zone") : "", node.address("address"));
+            Founder founder = new Founder(
+                    node.label("name"),
+                    node.label("region"),
+                    node.has("zone") ? node.label("zone") : "",
+                    node.address("address"));
             if (!taken.add(founder.name())) {
                 throw node.mistake("name", "is that of an earlier node");
             }

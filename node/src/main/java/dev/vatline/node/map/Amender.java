@@ -1,12 +1,12 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.charter.Zones;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -48,7 +48,7 @@ final class Amender {
         Amender amender = new Amender(new CharterDraft(charter), roll);
         switch (amendment) {
             case Amendment.Add add -> amender.add(add.name(), add.region(), add.zone(), add.address());
-case Amendment.Zone zone -> amender.assign(zone.nodes());
+            case Amendment.Zone zone -> amender.assign(zone.nodes());
             case Amendment.Drain(String name) -> amender.drain(amender.existing(name));
             case Amendment.Replace replace ->
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.zone(), replace.address());
@@ -93,7 +93,8 @@ case Amendment.Zone zone -> amender.assign(zone.nodes());
             throw new Objection("a cluster can have had at most %d nodes".formatted(MAX_NODES));
         }
         if (zone.isEmpty() && new Zones(draft.nodes).areUsedIn(region)) {
-            throw new Objection("%s needs a zone, since other nodes of %s have one: add --zone".formatted(name, region));
+            throw new Objection(
+                    "%s needs a zone, since other nodes of %s have one: add --zone".formatted(name, region));
         }
         draft.nodes.add(new Member(draft.nodes.size(), name, region, zone, address, Standing.ACTIVE));
     }

@@ -184,7 +184,8 @@ public final class MapLeader {
         return switch (amendment) {
             case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
                 roll.isComplete(latest.map());
-            case Amendment.Add _, Amendment.Zone _,
+            case Amendment.Add _,
+                    Amendment.Zone _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _,

@@ -1,10 +1,5 @@
 package dev.vatline.node.map;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Collection;
-import dev.vatline.node.charter.Zones;
 import dev.vatline.base.Names;
 import dev.vatline.node.balance.Balancer;
 import dev.vatline.node.balance.Decision;
@@ -15,18 +10,23 @@ import dev.vatline.node.balance.Shift;
 import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
@@ -44,7 +44,7 @@ final class Planner {
     private final CharterDraft draft;
     private final CheckIns roll;
     private final Retirements retirements;
-private final Zones zones;
+    private final Zones zones;
     private final Map<String, List<Integer>> usableByRegion = new LinkedHashMap<>();
     private final int[] replicasOn;
     private final int[] ledBy;
@@ -57,7 +57,7 @@ private final Zones zones;
         this.draft = draft;
         this.roll = roll;
         retirements = new Retirements(draft, roll);
-zones = new Zones(draft.nodes);
+        zones = new Zones(draft.nodes);
         replicasOn = new int[draft.nodes.size()];
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
@@ -80,7 +80,7 @@ zones = new Zones(draft.nodes);
         planner.followHeirs();
         planner.cross();
         planner.bringHome();
-planner.separate();
+        planner.separate();
         for (Decision decision : Balancer.decide(planner.loads, planner.zones, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
@@ -133,7 +133,7 @@ planner.separate();
                     && canChange(seat, roll)) {
                 int from = unfit.get();
                 String region = draft.regionOf(from);
-successor(seat, from, region)
+                successor(seat, from, region)
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                         .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
@@ -149,7 +149,8 @@ successor(seat, from, region)
         return seat.leaving().stream()
                 .filter(node -> {
                     String region = draft.regionOf(node);
-                    return usable(region).contains(node) && zones.mayTakeOver(seat, lost, region).test(node)
+                    return usable(region).contains(node)
+                            && zones.mayTakeOver(seat, lost, region).test(node)
                             && (region.equals(lostRegion)
                                     || draft.layout.placement() != Placement.SPREAD
                                     || Crossings.isInAFreeRegion(draft, seat, node));
@@ -225,9 +226,12 @@ successor(seat, from, region)
     private void separate() {
         for (Seat seat : draft.liveSeats()) {
             if (isSteady(seat)) {
-                zones.misplaced(seat).ifPresent(from -> emptiest(draft.regionOf(from), seat.holders(), zones.isBetterThan(from, seat))
-                        .filter(to -> arrivingAt[to] < MAX_ARRIVING)
-                        .ifPresent(to -> make(new Shift(seat, from, to), "its replicas belong in different zones")));
+                zones.misplaced(seat)
+                        .ifPresent(from -> emptiest(
+                                        draft.regionOf(from), seat.holders(), zones.isBetterThan(from, seat))
+                                .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                                .ifPresent(to ->
+                                        make(new Shift(seat, from, to), "its replicas belong in different zones")));
             }
         }
     }
@@ -284,7 +288,8 @@ successor(seat, from, region)
     /** Goes zone by zone, since the nodes of a small zone may have to stay fuller than the rest. */
     private void evenReplicas(String region) {
         Collection<List<Integer>> byZone = usable(region).stream()
-                .collect(Collectors.groupingBy(node -> draft.nodes.get(node).zone(), LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        node -> draft.nodes.get(node).zone(), LinkedHashMap::new, Collectors.toList()))
                 .values();
         byZone.forEach(givers -> byZone.forEach(takers -> evenReplicas(givers, takers)));
     }
@@ -302,7 +307,7 @@ successor(seat, from, region)
                         seat.replicas().contains(from) && !seat.replicas().contains(to))
                 .map(seat -> new Shift(seat, from, to))
                 .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == ListedMove.Kind.REPLICA))
-.filter(this::suitsZones)
+                .filter(this::suitsZones)
                 .max(Comparator.comparing(shift -> shift.kind() == ListedMove.Kind.LEADER))
                 .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
     }
@@ -332,7 +337,8 @@ successor(seat, from, region)
     }
 
     private boolean suitsZones(Shift shift) {
-        return zones.mayTakeOver(shift.seat(), shift.from(), draft.regionOf(shift.to())).test(shift.to());
+        return zones.mayTakeOver(shift.seat(), shift.from(), draft.regionOf(shift.to()))
+                .test(shift.to());
     }
 
     private void swapLeaders() {
@@ -376,7 +382,10 @@ successor(seat, from, region)
     }
 
     private Optional<Integer> emptiest(String region, List<Integer> except, Predicate<Integer> isInFitZone) {
-        return usable(region).stream().filter(node -> !except.contains(node)).filter(isInFitZone).min(fewest(replicasOn));
+        return usable(region).stream()
+                .filter(node -> !except.contains(node))
+                .filter(isInFitZone)
+                .min(fewest(replicasOn));
     }
 
     /** A node that has been slow comes last, and of equal ones the least busy comes first. */

@@ -28,8 +28,8 @@ final class FirstCharterFormat {
         in.count();
         Encoder out = new Encoder().tag(Charter.FORMAT).number(ClusterVersion.UNRECORDED);
         out.raw(stored, 1, mapEnd - 1);
-out.number(0);
-out.raw(stored, mapEnd, stored.length - mapEnd);
+        out.number(0);
+        out.raw(stored, mapEnd, stored.length - mapEnd);
         if (in.remaining() == 0) {
             out.number(0);
         }

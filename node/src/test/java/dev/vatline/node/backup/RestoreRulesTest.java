@@ -46,9 +46,11 @@ class RestoreRulesTest {
 
     @Test
     void aBackupOfAClusterWithZonesNeedsZones() {
-        RestoreRules rules = new RestoreRules(new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, "z", CURRENT, null), List.of()), false);
+        RestoreRules rules = new RestoreRules(
+                new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, "z", CURRENT, null), List.of()), false);
 
-        assertThatThrownBy(() -> rules.check("n0", charter(Placement.SPREAD, NEW, origin), origin)).hasMessageContaining("a cluster with zones");
+        assertThatThrownBy(() -> rules.check("n0", charter(Placement.SPREAD, NEW, origin), origin))
+                .hasMessageContaining("a cluster with zones");
 
         rules.check("n0", charter(Placement.SPREAD, "other", NEW, origin), origin);
     }

@@ -56,8 +56,12 @@ class PlacementByZoneTest {
         cluster.down.clear();
         cluster.run(LONG_ENOUGH);
 
-        assertThat(cluster.kernels()).filteredOn(seat -> seat.replicas().contains(1)).hasSize(3 * kernelsPerNode);
-        assertThat(cluster.kernels()).filteredOn(seat -> seat.replicas().getFirst() == 1).hasSize(kernelsPerNode);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.replicas().contains(1))
+                .hasSize(3 * kernelsPerNode);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.replicas().getFirst() == 1)
+                .hasSize(kernelsPerNode);
     }
 
     @Test
@@ -78,8 +82,10 @@ class PlacementByZoneTest {
     void aNewNodeNeedsAZoneAndAReplacementInheritsOne() throws Amender.Objection {
         found("abc", 1, 1);
         Address address = new Address("guest", 1);
-        assertThatThrownBy(() -> cluster.amend(new Amendment.Add("guest", "eu", address))).hasMessageContaining("needs a zone");
-        assertThatThrownBy(() -> cluster.amend(new Amendment.Zone(List.of(new Assignment("eu-0", "a b"))))).hasMessageContaining("a zone's name must be");
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Add("guest", "eu", address)))
+                .hasMessageContaining("needs a zone");
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Zone(List.of(new Assignment("eu-0", "a b")))))
+                .hasMessageContaining("a zone's name must be");
 
         cluster.down.add("eu-1");
         cluster.run(5);
@@ -109,22 +115,29 @@ class PlacementByZoneTest {
             cluster.run(7 * LONG_ENOUGH);
 
             assertThat(cluster.run(10)).as("seed %d comes to rest", seed).isEmpty();
-            assertThat(cluster.charter.map().nodes()).as("seed %d", seed).noneMatch(node -> node.standing() == Standing.DRAINING);
+            assertThat(cluster.charter.map().nodes())
+                    .as("seed %d", seed)
+                    .noneMatch(node -> node.standing() == Standing.DRAINING);
             assertThat(exposed()).as("seed %d", seed).isEmpty();
         }
     }
 
     /** Each region keeps a node in each of its zones. */
     private void changeAtRandom(Random random, String newName) {
-        List<Member> active = cluster.charter.map().nodes().stream().filter(node -> node.standing() == Standing.ACTIVE).toList();
+        List<Member> active = cluster.charter.map().nodes().stream()
+                .filter(node -> node.standing() == Standing.ACTIVE)
+                .toList();
         Member node = active.get(random.nextInt(active.size()));
-        List<String> zone = active.stream().filter(node::sharesZoneWith).map(Member::name).toList();
+        List<String> zone =
+                active.stream().filter(node::sharesZoneWith).map(Member::name).toList();
         int kernel = random.nextInt(cluster.kernels().size());
         Address address = new Address(newName, 1);
         try {
             switch (random.nextInt(11)) {
                 case 0 -> cluster.amend(new Amendment.Add(newName, node.region(), Zones.inTurn(kernel, 4), address));
-                case 1 -> cluster.amend(zone.size() > 1 ? new Amendment.Drain(node.name()) : new Amendment.Keep(List.of(kernel)));
+                case 1 ->
+                    cluster.amend(
+                            zone.size() > 1 ? new Amendment.Drain(node.name()) : new Amendment.Keep(List.of(kernel)));
                 case 2 -> {
                     cluster.down.add(node.name());
                     cluster.run(5);
@@ -146,12 +159,19 @@ class PlacementByZoneTest {
     }
 
     private void found(String zones, int kernelsPerNode, long seed) {
-        cluster = new ModelCluster(new Layout(3, Placement.REGION, kernelsPerNode), zones.chars().mapToObj(Character::toString).toList(), seed);
+        cluster = new ModelCluster(
+                new Layout(3, Placement.REGION, kernelsPerNode),
+                zones.chars().mapToObj(Character::toString).toList(),
+                seed);
     }
 
     private List<Seat> exposed() {
         return cluster.charter.seats().stream()
-                .filter(seat -> seat.replicas().stream().map(node -> cluster.charter.map().node(node).place()).distinct().count() < 3)
+                .filter(seat -> seat.replicas().stream()
+                                .map(node -> cluster.charter.map().node(node).place())
+                                .distinct()
+                                .count()
+                        < 3)
                 .toList();
     }
 }

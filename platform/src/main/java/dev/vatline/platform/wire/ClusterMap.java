@@ -329,8 +329,10 @@ public record ClusterMap(
         if (zones.size() != map.nodes.size()) {
             throw new MalformedException("the map's zones do not match its nodes");
         }
-        List<Member> nodes = map.nodes.stream().map(node -> node.inZone(zones.get(node.id))).toList();
-        return new ClusterMap(map.cluster, map.version, map.directoryKernels, nodes, map.kernels, map.heirs, map.replaced);
+        List<Member> nodes =
+                map.nodes.stream().map(node -> node.inZone(zones.get(node.id))).toList();
+        return new ClusterMap(
+                map.cluster, map.version, map.directoryKernels, nodes, map.kernels, map.heirs, map.replaced);
     }
 
     public static ClusterMap readWithoutZones(Decoder in) {

@@ -1,11 +1,11 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.node.charter.Zones;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.oracle.Event;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
@@ -158,7 +158,8 @@ final class LostNodes {
         if (dice.nextBoolean()) {
             String name = "after-" + loss.name();
             world.startNode(name, SURVIVOR);
-            Amendment add = new Amendment.Add(name, SURVIVOR, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name));
+            Amendment add = new Amendment.Add(
+                    name, SURVIVOR, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name));
             insist(() -> world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add))));
         }
         if (dice.nextBoolean()) {

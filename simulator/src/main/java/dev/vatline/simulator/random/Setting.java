@@ -207,7 +207,11 @@ public record Setting(
 
     /** Whether the founders get their zones only among the faults. A restore would need them in its plan. */
     boolean getsZonesLate() {
-        return zones() > 0 && seed % 2 == 1 && !chores.isEmpty() && !chores.contains(Chore.BACK_UP) && !chores.contains(Chore.ABANDON);
+        return zones() > 0
+                && seed % 2 == 1
+                && !chores.isEmpty()
+                && !chores.contains(Chore.BACK_UP)
+                && !chores.contains(Chore.ABANDON);
     }
 
     boolean hasFiniteProcessors() {
@@ -244,7 +248,7 @@ public record Setting(
                 .programs(Player.class.getClassLoader())
                 .regions(regionNames().toArray(String[]::new))
                 .nodesPerRegion(nodesPerRegion)
-.zones(getsZonesLate() ? 0 : zones())
+                .zones(getsZonesLate() ? 0 : zones())
                 .replicas(replicas)
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
         if (replicas == 3

@@ -13,12 +13,17 @@ final class ZoneCheck {
 
     static void demand(World world, ClusterMap map, List<Seat> seats) {
         for (Seat seat : seats) {
-            seat.replicas().stream().map(map::node).collect(Collectors.groupingBy(Member::region)).forEach((region, holders) -> {
-                List<Member> all = map.members().stream().filter(node -> node.region().equals(region)).toList();
-                if (countZones(holders) < Math.min(holders.size(), countZones(all))) {
-                    throw world.failure(seat + " could be in more zones of " + all);
-                }
-            });
+            seat.replicas().stream()
+                    .map(map::node)
+                    .collect(Collectors.groupingBy(Member::region))
+                    .forEach((region, holders) -> {
+                        List<Member> all = map.members().stream()
+                                .filter(node -> node.region().equals(region))
+                                .toList();
+                        if (countZones(holders) < Math.min(holders.size(), countZones(all))) {
+                            throw world.failure(seat + " could be in more zones of " + all);
+                        }
+                    });
         }
     }
 

@@ -71,16 +71,24 @@ class ZonesTest {
     void statusNamesWhatOneZoneCouldStop() {
         start(1, 0);
         giveZones("a");
-        assertThat(operator.health().notices()).anyMatch(notice -> notice.contains("have no zone") && notice.contains("east-1"));
+        assertThat(operator.health().notices())
+                .anyMatch(notice -> notice.contains("have no zone") && notice.contains("east-1"));
 
         giveZones("aaaaaab");
 
-        assertThat(operator.health().notices()).contains(
-                "the loss of the zone east/a would stop the map, kernel 0, kernel 1, kernel 2, kernel 3, kernel 4, kernel 5, kernel 6");
+        assertThat(operator.health().notices())
+                .contains(
+                        "the loss of the zone east/a would stop the map, kernel 0, kernel 1, kernel 2, kernel 3, kernel 4, kernel 5, kernel 6");
     }
 
     private void start(long seed, int zones) {
-        world = World.plan().seed(seed).regions("east").nodesPerRegion(7).zones(zones).tuning(Tuning.DEFAULT.withDeadAfterMillis(5000)).start();
+        world = World.plan()
+                .seed(seed)
+                .regions("east")
+                .nodesPerRegion(7)
+                .zones(zones)
+                .tuning(Tuning.DEFAULT.withDeadAfterMillis(5000))
+                .start();
         operator = new Operator(world, "east");
     }
 
@@ -102,7 +110,10 @@ class ZonesTest {
         for (String zone : ZONES) {
             world.nodesIn("east", zone).forEach(SimulatedNode::losePower);
             world.run(OUTAGE);
-            assertThat(world.nodes().stream().flatMap(node -> node.replicas().stream()).filter(ReplicaReport::isServing).map(ReplicaReport::group))
+            assertThat(world.nodes().stream()
+                            .flatMap(node -> node.replicas().stream())
+                            .filter(ReplicaReport::isServing)
+                            .map(ReplicaReport::group))
                     .as("the groups that serve without zone %s", zone)
                     .doesNotHaveDuplicates()
                     .hasSize(world.kernelIds().size() + 1);
