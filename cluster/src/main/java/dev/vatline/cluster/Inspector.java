@@ -23,15 +23,16 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Asks any cluster, local or not, how it is. */
-public final class Inspector implements AutoCloseable {
+public class Inspector implements AutoCloseable {
     private static final Duration ASK_PATIENCE = Duration.ofSeconds(3);
     private static final long POLL_MILLIS = 50;
 
-    private final NettyLoop loop = NettyLoop.start("inspector");
+    private final NettyLoop loop;
     private final AdminClient admin;
 
     public Inspector(ClientOptions options) {
         Tls tls = Tls.forClient(Objects.requireNonNull(options.authority()));
+        loop = NettyLoop.start("inspector");
         admin = new AdminClient(loop, new NettyNetwork(tls), options.addresses(), options.token());
     }
 
@@ -39,6 +40,15 @@ public final class Inspector implements AutoCloseable {
     public static List<String> troubles(Health health) {
         List<String> problems = health.problems();
         return problems.isEmpty() && !health.isEven() ? List.of("leadership is not evenly spread") : problems;
+    }
+
+    public AdminClient client() {
+        return admin;
+    }
+
+    /** Reads the kernels' rows. */
+    public Probe probe() {
+        return new Probe(admin, CompletableFuture::join, (_, _) -> {});
     }
 
     /** Throws if no node answers. */
@@ -111,8 +121,7 @@ public final class Inspector implements AutoCloseable {
 
     /** Forgets every failure that nobody observed, as an operator would who expects them. */
     public void dismissFailures() {
-        Probe probe = new Probe(admin, CompletableFuture::join, (_, _) -> {});
-        new Incidents(probe, Space.FAILURES, null, null).decideAll(AdminRequest.Decide.Action.DISMISS, "");
+        new Incidents(probe(), Space.FAILURES, null, null).decideAll(AdminRequest.Decide.Action.DISMISS, "");
     }
 
     @Override

@@ -329,8 +329,7 @@ public final class LocalCluster implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the cluster has been stopped");
         }
-        long rank =
-                1 + nodes.stream().filter(node -> node.region().equals(region)).count();
+        int rank = 1 + nodesIn(region).size();
         Party party = new Party(region + "-" + rank, region);
         files.addNode(party, address, nodes.getFirst().name());
         nodes = Stream.concat(nodes.stream(), Stream.of(new LocalNode(files, party, address, temporary)))

@@ -13,29 +13,17 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
 /** Makes the load uneven under the peak mix, and times chains while the cluster evens it. */
-public final class BalanceBench {
+final class BalanceBench {
     /** What makes it uneven. */
-    public enum Change {
+    enum Change {
         SLOW,
         HOT,
         GROW
     }
-
-    /**
-     * What to run.
-     *
-     * @param scale multiplies the peak load of the nodes that the cluster starts with
-     * @param length how long to go on after the change
-     * @param balances false leaves everything where it is, for comparison
-     */
-    public record Settings(
-            Change change, int nodes, double scale, Duration warmUp, Duration length, boolean balances, long seed) {}
 
     private static final double SLOW_SHARE = 0.25;
 
@@ -49,40 +37,39 @@ public final class BalanceBench {
     private static final int GAPS_PER_PERIOD = 3;
     private static final Duration PERIOD = GAP.multipliedBy(GAPS_PER_PERIOD);
 
-    private final Settings settings;
+    private final BalanceCommand command;
     private final LocalCluster cluster;
-    private final Consumer<String> progress;
     private OptionalLong evenSinceNanos = OptionalLong.empty();
 
-    private BalanceBench(Settings settings, LocalCluster cluster, Consumer<String> progress) {
-        this.settings = settings;
+    private BalanceBench(BalanceCommand command, LocalCluster cluster) {
+        this.command = command;
         this.cluster = cluster;
-        this.progress = progress;
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .settings("[tuning]\nbalance = " + settings.balances + "\n")
-                .javaOptions(javaOptions);
-        if (settings.change == Change.GROW) {
-            ClusterPlan.of(2 * settings.nodes).check();
+    static Figures run(BalanceCommand command) {
+        ClusterPlan plan = ChainBench.plan(command.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
+                .settings("[tuning]\nbalance = " + !command.unbalanced + "\n");
+        if (command.change == Change.GROW) {
+            ClusterPlan.of(2 * command.nodes).check();
         }
-        progress.accept("starting " + plan.describe());
-        ChainBench.Settings load =
-                PeakRun.farChains(settings.scale, settings.warmUp, settings.length.plus(PERIOD), settings.seed);
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
-            return PeakRun.movable(cluster, load, progress, new BalanceBench(settings, cluster, progress)::play);
+        ChainBench.Settings load = PeakRun.farChains(
+                command.scale,
+                Duration.ofSeconds(command.warmUpSeconds),
+                command.length().plus(PERIOD),
+                command.seed);
+        try (LocalCluster cluster = command.start(plan)) {
+            return PeakRun.movable(cluster, load, command::tell, new BalanceBench(command, cluster)::play);
         }
     }
 
     private void play(ChainLog chains, Figures figures) {
         try (Client client = Client.connect(cluster.operatorOptions())) {
-            if (settings.change == Change.HOT) {
-                progress.accept("moving the busiest vats into one kernel of each region");
+            if (command.change == Change.HOT) {
+                command.tell("moving the busiest vats into one kernel of each region");
                 PeakRun.crowd(client);
             }
             long crowdedNanos = System.nanoTime();
-            OpenLoop.sleep(settings.change == Change.HOT ? GAP : Duration.ZERO);
+            OpenLoop.sleep(command.change == Change.HOT ? GAP : Duration.ZERO);
             LoadWatch watch = new LoadWatch(cluster, client);
             long startNanos = System.nanoTime();
             long startMillis = System.currentTimeMillis();
@@ -90,10 +77,10 @@ public final class BalanceBench {
             watch(watch, PERIOD);
             long calmEndNanos = System.nanoTime();
             LoadWatch.Period before = watch.last(GAPS_PER_PERIOD);
-            long changedNanos = settings.change == Change.HOT ? crowdedNanos : calmEndNanos;
+            long changedNanos = command.change == Change.HOT ? crowdedNanos : calmEndNanos;
             change();
             evenSinceNanos = OptionalLong.empty();
-            watch(watch, settings.length.minusNanos(System.nanoTime() - changedNanos));
+            watch(watch, command.length().minusNanos(System.nanoTime() - changedNanos));
             LoadWatch.Period after = watch.last(GAPS_PER_PERIOD);
             long endNanos = System.nanoTime();
             // The chains that began last have yet to end.
@@ -101,7 +88,7 @@ public final class BalanceBench {
 
             double beforeMillis = chains.between(startNanos, calmEndNanos).millisAt(99);
             Latencies last = chains.between(after.startNanos(), endNanos);
-            OptionalLong settledNanos = settings.change == Change.SLOW
+            OptionalLong settledNanos = command.change == Change.SLOW
                     ? chains.usualSince(changedNanos, Math.max(TARGET_MILLIS, beforeMillis), PERIOD)
                     : evenSinceNanos;
             Latencies changing = chains.between(calmEndNanos, endNanos);
@@ -120,21 +107,18 @@ public final class BalanceBench {
                             before.turns().busiest() / after.turns().busiest());
             cluster.health().moves().reversed().stream()
                     .filter(move -> move.atMillis() >= startMillis)
-                    .forEach(move -> progress.accept(describe(move, startMillis)));
+                    .forEach(move -> command.tell(describe(move, startMillis)));
         }
     }
 
     private void change() {
-        if (settings.change == Change.SLOW) {
+        if (command.change == Change.SLOW) {
             // Every timed chain starts in the second region.
-            LocalNode node = cluster.nodes().stream()
-                    .filter(each -> each.region().equals(cluster.regions().get(1)))
-                    .findFirst()
-                    .orElseThrow();
-            progress.accept("slowing " + node.name() + " to a quarter of its speed");
+            LocalNode node = cluster.nodesIn(cluster.regions().get(1)).getFirst();
+            command.tell("slowing " + node.name() + " to a quarter of its speed");
             node.slowTo(SLOW_SHARE);
-        } else if (settings.change == Change.GROW) {
-            progress.accept("adding " + settings.nodes + " nodes");
+        } else if (command.change == Change.GROW) {
+            command.tell("adding " + command.nodes + " nodes");
             cluster.grow(cluster.nodes().stream().map(LocalNode::region).toList());
         }
     }
@@ -148,7 +132,7 @@ public final class BalanceBench {
                     Math.max(period.turns().unevenness(), period.cpuNanos().unevenness()) <= EVEN_FACTOR;
             evenSinceNanos =
                     isEven ? OptionalLong.of(evenSinceNanos.orElse(period.startNanos())) : OptionalLong.empty();
-            progress.accept(String.format(
+            command.tell(String.format(
                     Locale.ROOT,
                     "the busiest node has %.2f times the mean in turns and %.2f in processor time; %d vats moved",
                     period.turns().unevenness(),

@@ -14,13 +14,12 @@ import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Durable calls a second: callers on one node increment counters on another, and get each new count back. */
-public final class CallsBench {
+final class CallsBench {
     private static final int MOST_CALLERS = 32;
     private static final int MOST_SAMPLES_IN_FLIGHT = 16;
 
@@ -32,55 +31,33 @@ public final class CallsBench {
     private static final Duration STALL = Duration.ofMinutes(1);
 
     /** Who makes the calls. */
-    public enum Source {
+    enum Source {
         VATS,
         CLIENT
     }
 
-    /**
-     * What to run.
-     *
-     * @param inFlight over all callers
-     */
-    public record Settings(
-            int replicas,
-            int kernelsPerNode,
-            int objects,
-            int inFlight,
-            Source source,
-            Duration warmUp,
-            Duration length,
-            int traceOneIn,
-            long seed) {}
-
     private record Reading(long nanos, long cpuNanos, long ownCpuNanos, long answered) {}
 
-    private final Settings settings;
+    private final CallsCommand command;
     private final Client client;
-    private final Consumer<String> progress;
 
-    CallsBench(Settings settings, Client client, Consumer<String> progress) {
-        this.settings = settings;
+    CallsBench(CallsCommand command, Client client) {
+        this.command = command;
         this.client = client;
-        this.progress = progress;
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(Math.max(2, settings.replicas))
+    static Figures run(CallsCommand command) {
+        ClusterPlan plan = ClusterPlan.of(Math.max(2, command.replicas))
                 .regions(List.of("eu"))
-                .replicas(settings.replicas)
-                .kernelsPerNode(settings.kernelsPerNode)
+                .replicas(command.replicas)
+                .kernelsPerNode(command.kernels)
                 .heapMebibytes(HEAP_MEBIBYTES)
-                .settings("[tracing]\none_in = " + settings.traceOneIn)
-                .javaOptions(javaOptions);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan);
+                .settings("[tracing]\none_in = " + command.traceOneIn);
+        try (LocalCluster cluster = command.start(plan);
                 Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
             BENCH.deploy(client);
             Figures figures = Nodes.whileAlive(
-                    cluster,
-                    client,
-                    () -> new CallsBench(settings, client, progress).measure(() -> Nodes.cpuNanos(cluster)));
+                    cluster, client, () -> new CallsBench(command, client).measure(() -> Nodes.cpuNanos(cluster)));
             Nodes.checkAtRest(cluster, figures);
             return figures;
         }
@@ -88,23 +65,23 @@ public final class CallsBench {
 
     private Figures measure(LongSupplier cpuNanos) {
         List<Counter> counters = makeCounters();
-        int count = Math.min(settings.inFlight, MOST_CALLERS);
+        int count = Math.min(command.inFlight, MOST_CALLERS);
         List<Integer> numbers = IntStream.range(0, count).boxed().toList();
         List<Caller> callers = numbers.stream().map(this::makeCaller).toList();
         counters.stream()
                 .gather(Gatherers.windowFixed(COUNTERS_PER_TURN))
                 .forEach(some -> Results.each(client, callers, caller -> caller.meet(some)));
 
-        progress.accept("warming up for " + settings.warmUp.toSeconds() + " s");
-        long third = settings.warmUp.toNanos() / 3;
-        start(callers, Math.max(settings.inFlight, LEAST_WARM_UP_IN_FLIGHT));
+        command.tell("warming up for " + command.warmUpSeconds + " s");
+        long third = Duration.ofSeconds(command.warmUpSeconds).toNanos() / 3;
+        start(callers, Math.max(command.inFlight, LEAST_WARM_UP_IN_FLIGHT));
         OpenLoop.sleepUntil(System.nanoTime() + 2 * third);
         stop(callers);
-        start(callers, settings.inFlight);
+        start(callers, command.inFlight);
         OpenLoop.sleepUntil(System.nanoTime() + third);
-        progress.accept("measuring for " + settings.length.toSeconds() + " s");
+        command.tell("measuring for " + command.seconds + " s");
         Reading first = read(callers, true, cpuNanos);
-        OpenLoop.sleepUntil(first.nanos + settings.length.toNanos());
+        OpenLoop.sleepUntil(first.nanos + Duration.ofSeconds(command.seconds).toNanos());
         Reading last = read(callers, false, cpuNanos);
         List<Caller.Progress> finals = stop(callers);
 
@@ -118,11 +95,11 @@ public final class CallsBench {
                 .put("p99_ms", latencies.millisAt(99))
                 .put("calls", (double) calls)
                 .put("timed_calls", (double) latencies.count());
-        if (settings.source == Source.CLIENT) {
+        if (command.source == Source.CLIENT) {
             figures.put("client_cpu_us_per_call", (last.ownCpuNanos - first.ownCpuNanos) / 1e3 / calls);
         }
         figures.check(calls > 0, "no call was answered");
-        Tally tally = new Tally(settings.objects);
+        Tally tally = new Tally(command.objects);
         numbers.forEach(number -> tally.add(seedOf(number), finals.get(number)));
         tally.check(Results.each(client, counters, Counter::count), figures);
         return figures;
@@ -142,7 +119,7 @@ public final class CallsBench {
 
     /** One vat in each kernel of the second node, with the counters dealt out among them. */
     private List<Counter> makeCounters() {
-        int kernels = settings.kernelsPerNode;
+        int kernels = command.kernels;
         List<Counter> vats = IntStream.range(0, kernels)
                 .mapToObj(number -> client.create(
                         "counters-" + number,
@@ -151,13 +128,13 @@ public final class CallsBench {
                 .toList();
         return Results.each(
                 client,
-                IntStream.range(0, settings.objects).boxed().toList(),
+                IntStream.range(0, command.objects).boxed().toList(),
                 key -> Promise.of(vats.get(key % kernels).sibling()));
     }
 
     private Caller makeCaller(int number) {
-        int stride = Math.max(1, settings.inFlight / MOST_SAMPLES_IN_FLIGHT);
-        return switch (settings.source) {
+        int stride = Math.max(1, command.inFlight / MOST_SAMPLES_IN_FLIGHT);
+        return switch (command.source) {
             case CLIENT -> new ClientCaller(client, seedOf(number), stride);
             case VATS ->
                 client.await(
@@ -165,13 +142,13 @@ public final class CallsBench {
                                 "caller-" + number,
                                 Caller.class,
                                 BENCH.blueprint(VatCaller.class, seedOf(number), stride)
-                                        .onKernel(number % settings.kernelsPerNode)),
+                                        .onKernel(number % command.kernels)),
                         Results.PATIENCE);
         };
     }
 
     private long seedOf(int caller) {
-        return Mix.of(settings.seed, caller);
+        return Mix.of(command.seed, caller);
     }
 
     /** The callers count at some moment while they are asked, so the reading's time is the middle of that. */
@@ -181,11 +158,6 @@ public final class CallsBench {
                 .mapToLong(Caller.Progress::answered)
                 .sum();
         long nanos = before + (System.nanoTime() - before) / 2;
-        long own = ProcessHandle.current()
-                .info()
-                .totalCpuDuration()
-                .orElse(Duration.ZERO)
-                .toNanos();
-        return new Reading(nanos, cpuNanos.getAsLong(), own, answered);
+        return new Reading(nanos, cpuNanos.getAsLong(), Nodes.ownCpuNanos(), answered);
     }
 }

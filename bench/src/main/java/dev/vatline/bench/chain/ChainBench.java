@@ -1,5 +1,6 @@
 package dev.vatline.bench.chain;
 
+import dev.vatline.bench.load.Benchmark;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.client.Client;
@@ -8,7 +9,6 @@ import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The time of ten-hop chains against their floor: the one-way delays along the path and back. */
@@ -79,28 +79,12 @@ public final class ChainBench {
                 .conditions(conditions);
     }
 
-    /** Starts a cluster on this machine, with the delay and loss injected between its regions. */
-    public static Figures runLocally(
-            Settings settings,
-            int nodes,
-            boolean isSpread,
-            boolean runsAhead,
-            double lossPercent,
-            List<String> javaOptions,
-            Consumer<String> progress) {
-        ClusterPlan plan = plan(
-                        nodes,
-                        Conditions.NONE.withDelayMillis(settings.delayMillis).withLossPercent(lossPercent))
-                .javaOptions(javaOptions);
-        if (isSpread) {
-            plan = plan.spread(true).replicas(3);
-        }
-        plan = plan.runningAhead(runsAhead);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan);
+    /** Starts a cluster on this machine, and is its only generator. */
+    public static Figures runLocally(Settings settings, ClusterPlan plan, Benchmark command) {
+        try (LocalCluster cluster = command.start(plan);
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
-            Generator generator = new Generator(client, settings, new Share("local", 0, 1), progress);
+            Generator generator = new Generator(client, settings, new Share("local", 0, 1), command::tell);
             Figures figures = Nodes.whileAlive(cluster, client, () -> generator.run(cluster.operatorOptions()));
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }

@@ -10,62 +10,41 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Caps;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Something takes more than its share, round after round, while other vats in every kernel are timed. No node may die. */
-public final class HogBench {
-    /**
-     * What to run.
-     *
-     * @param replicas with one there are two nodes, in two regions; with three there are three, in one
-     * @param crash whether the last node is killed and restarted a second after the hog starts
-     */
-    public record Settings(
-            Kind kind,
-            int heapMebibytes,
-            int kernelsPerNode,
-            int replicas,
-            double delayMillis,
-            Duration length,
-            boolean crash,
-            long seed) {}
+final class HogBench {
 
     private static final int STATE_IN_HEAPS = 10;
 
-    private final Settings settings;
+    private final HogCommand command;
     private final Sty sty;
-    private final Consumer<String> progress;
 
-    private HogBench(Settings settings, Sty sty, Consumer<String> progress) {
-        this.settings = settings;
+    private HogBench(HogCommand command, Sty sty) {
+        this.command = command;
         this.sty = sty;
-        this.progress = progress;
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(Math.max(2, settings.replicas))
-                .replicas(settings.replicas)
-                .kernelsPerNode(settings.kernelsPerNode)
-                .heapMebibytes(settings.heapMebibytes)
-                .conditions(Conditions.NONE.withDelayMillis(settings.delayMillis))
-                .javaOptions(javaOptions);
-        Caps caps = Caps.DEFAULT.forHeap((long) settings.heapMebibytes << 20, settings.kernelsPerNode);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
+    static Figures run(HogCommand command) {
+        ClusterPlan plan = ClusterPlan.of(Math.max(2, command.replicas))
+                .replicas(command.replicas)
+                .kernelsPerNode(command.kernels)
+                .heapMebibytes(command.heap.mebibytes())
+                .conditions(Conditions.NONE.withDelayMillis(command.delayMillis));
+        Caps caps = Caps.DEFAULT.forHeap((long) command.heap.mebibytes() << 20, command.kernels);
+        try (LocalCluster cluster = command.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options)) {
                 BENCH.deploy(client);
                 try (BystanderProcess bystanders = new BystanderProcess(cluster)) {
                     var _ = client.ended().thenRun(bystanders::close);
-                    var bench = new HogBench(
-                            settings, new Sty(cluster, options, client, caps.valueBytes(), settings.seed), progress);
+                    var bench =
+                            new HogBench(command, new Sty(cluster, options, client, caps.valueBytes(), command.seed));
                     return Nodes.whileAlive(cluster, client, () -> bench.measure(bystanders));
                 }
             }
@@ -74,16 +53,18 @@ public final class HogBench {
 
     private Figures measure(BystanderProcess bystanders) {
         Runnable round = round();
-        boolean repeats = settings.length.isPositive() && settings.kind != Kind.STATE && settings.kind != Kind.ENDING;
+        boolean repeats = Duration.ofSeconds(command.seconds).isPositive()
+                && command.kind != Kind.STATE
+                && command.kind != Kind.ENDING;
         if (repeats) {
-            progress.accept("warming up");
+            command.tell("warming up");
             round.run();
         }
         List<Latencies> alone = bystanders.alone();
-        progress.accept("timing");
-        if (settings.crash) {
+        command.tell("timing");
+        if (command.crash) {
             Thread.ofVirtual().start(() -> {
-                OpenLoop.sleepUntil(System.nanoTime() + Duration.ofSeconds(1).toNanos());
+                OpenLoop.sleep(Duration.ofSeconds(1));
                 sty.cluster.nodes().getLast().restart();
             });
         }
@@ -92,7 +73,9 @@ public final class HogBench {
         do {
             round.run();
             rounds++;
-        } while (repeats && System.nanoTime() - startNanos < settings.length.toNanos());
+        } while (repeats
+                && System.nanoTime() - startNanos
+                        < Duration.ofSeconds(command.seconds).toNanos());
         sty.figures.put("rounds", rounds).put("round_s", (System.nanoTime() - startNanos) / 1e9 / rounds);
         List<Latencies> beside = bystanders.sinceAlone();
         int worst = IntStream.range(0, sty.kernels)
@@ -106,17 +89,14 @@ public final class HogBench {
                 .put("bystander_calm_p99_ms", alone.get(worst).millisAt(99))
                 .put("bystander_p50_ms", beside.get(worst).millisAt(50))
                 .put("bystander_p99_ms", beside.get(worst).millisAt(99))
-                .put("peak_rss_bytes", (double) sty.cluster.nodes().stream()
-                        .mapToLong(LocalNode::peakResidentBytes)
-                        .max()
-                        .orElseThrow())
+                .put("peak_rss_bytes", (double) Nodes.peakResidentBytes(sty.cluster))
                 .put("entries_after", (double) Nodes.checkAtRest(sty.cluster, sty.figures));
     }
 
     private Runnable round() {
         var vats = new VatRounds(sty);
         var clients = new ClientRounds(sty);
-        return switch (settings.kind) {
+        return switch (command.kind) {
             case HOT -> vats.hot();
             case BURST -> vats.burst();
             case BULK -> clients.bulk();
@@ -124,7 +104,7 @@ public final class HogBench {
             case ROWS -> vats.rows();
             case RING -> vats.ring();
             case PROMISES -> new PromiseRounds(sty);
-            case STATE -> vats.state(((long) settings.heapMebibytes << 20) * STATE_IN_HEAPS);
+            case STATE -> vats.state(((long) command.heap.mebibytes() << 20) * STATE_IN_HEAPS);
             case ENDING -> vats.ending();
             case LARGE -> clients.large();
             case TURNS -> vats.turns();

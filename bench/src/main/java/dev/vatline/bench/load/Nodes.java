@@ -45,6 +45,23 @@ public final class Nodes {
                 .sum();
     }
 
+    /** Of this process. */
+    public static long ownCpuNanos() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+
+    /** Of the node that has had the most. */
+    public static long peakResidentBytes(LocalCluster cluster) {
+        return cluster.nodes().stream()
+                .mapToLong(LocalNode::peakResidentBytes)
+                .max()
+                .orElseThrow();
+    }
+
     /** Waits for the promise tables to empty, and returns how many entries stay. */
     public static long checkAtRest(LocalCluster cluster, Figures figures) {
         cluster.awaitServing(Results.PATIENCE);

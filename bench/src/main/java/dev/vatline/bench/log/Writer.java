@@ -12,7 +12,7 @@ import java.util.Random;
 final class Writer {
     private static final byte SPACE = 1;
 
-    private final LogBench.Plan plan;
+    private final LogCommand command;
     private final Host host;
     private final Leadership leadership;
     private final byte[] noise;
@@ -23,12 +23,12 @@ final class Writer {
     private int inFlight;
     private boolean isStopped;
 
-    Writer(LogBench.Plan plan, Host host) {
-        this.plan = plan;
+    Writer(LogCommand command, Host host) {
+        this.command = command;
         this.host = host;
         this.leadership = Objects.requireNonNull(host.leadership());
-        this.noise = new byte[plan.rowBytes() + (1 << 20)];
-        new Random(plan.seed()).nextBytes(noise);
+        this.noise = new byte[command.rowBytes + (1 << 20)];
+        new Random(command.seed).nextBytes(noise);
     }
 
     void start() {
@@ -59,7 +59,7 @@ final class Writer {
 
     /** Whether a row holds what was last written to it. */
     boolean isRight(Rows rows, long number) {
-        long last = number + (committedRows - 1 - number) / plan.keys() * plan.keys();
+        long last = number + (committedRows - 1 - number) / command.keys * command.keys;
         return Arrays.equals(rows.get(key(number)), value(last));
     }
 
@@ -67,23 +67,23 @@ final class Writer {
         if (isStopped || host.leadership() == null) {
             return;
         }
-        if (plan.rate() > 0) {
+        if (command.rate > 0) {
             for (;
                     dueNanos <= System.nanoTime() && !leadership.isBacklogged();
-                    dueNanos += 1_000_000_000L / plan.rate()) {
+                    dueNanos += 1_000_000_000L / command.rate) {
                 commit(System.nanoTime());
             }
             host.loop.schedule(Math.max(dueNanos - System.nanoTime(), 100_000), this::write);
         } else {
-            while (inFlight < plan.inFlight() && !leadership.isBacklogged()) {
+            while (inFlight < command.inFlight && !leadership.isBacklogged()) {
                 commit(System.nanoTime());
             }
         }
     }
 
     private void commit(long startNanos) {
-        for (int row = 0; row < plan.rows(); row++, writtenRows++) {
-            leadership.rows().put(key(writtenRows % plan.keys()), value(writtenRows));
+        for (int row = 0; row < command.rows; row++, writtenRows++) {
+            leadership.rows().put(key(writtenRows % command.keys), value(writtenRows));
         }
         long rows = writtenRows;
         inFlight++;
@@ -91,7 +91,7 @@ final class Writer {
             latencies.record(System.nanoTime() - startNanos);
             committedRows = rows;
             inFlight--;
-            if (plan.rate() == 0) {
+            if (command.rate == 0) {
                 write();
             }
         });
@@ -103,6 +103,6 @@ final class Writer {
 
     private byte[] value(long number) {
         int offset = (int) (number * 7919 % (1 << 20));
-        return Arrays.copyOfRange(noise, offset, offset + plan.rowBytes());
+        return Arrays.copyOfRange(noise, offset, offset + command.rowBytes);
     }
 }

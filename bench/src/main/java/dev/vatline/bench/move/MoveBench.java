@@ -15,12 +15,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** Moves a large vat back and forth while it and a neighbour in each of the two kernels are called at a steady rate. */
-public final class MoveBench {
-    /** What to run. */
-    public record Settings(int mebibytes, int moves, boolean isSpread, long seed) {}
+final class MoveBench {
 
     private static final int CALLS_PER_SECOND = 500;
     private static final int ROWS_PER_TURN = 1024;
@@ -40,7 +37,7 @@ public final class MoveBench {
         }
     }
 
-    private final Settings settings;
+    private final MoveBenchCommand command;
     private final Client client;
     private final int rows;
     private final Depot large;
@@ -50,33 +47,31 @@ public final class MoveBench {
     private volatile boolean isOver;
     private long writes;
 
-    private MoveBench(Settings settings, Client client) {
-        this.settings = settings;
+    private MoveBench(MoveBenchCommand command, Client client) {
+        this.command = command;
         this.client = client;
-        rows = settings.mebibytes * ((1 << 20) / Depot.ROW_BYTES);
+        rows = command.mebibytes * ((1 << 20) / Depot.ROW_BYTES);
         large = depot("large", 1, rows);
         neighbours = List.of(depot("source", 1, 1), depot("target", 2, 1));
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
+    static Figures run(MoveBenchCommand command) {
         ClusterPlan plan = ClusterPlan.of(3)
-                .regions(settings.isSpread ? 3 : 1)
+                .regions(command.spread ? 3 : 1)
                 .replicas(3)
-                .spread(settings.isSpread)
-                .conditions(Conditions.NONE.withDelayMillis(settings.isSpread ? REGION_DELAY_MILLIS : 0))
-                .settings("[tuning]\nbalance = false\n")
-                .javaOptions(javaOptions);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan);
+                .spread(command.spread)
+                .conditions(Conditions.NONE.withDelayMillis(command.spread ? REGION_DELAY_MILLIS : 0))
+                .settings("[tuning]\nbalance = false\n");
+        try (LocalCluster cluster = command.start(plan);
                 Client client = Client.connect(
                         cluster.clientOptions(cluster.regions().getFirst()).onKernel(0))) {
             BENCH.deploy(client);
-            progress.accept("saving " + settings.mebibytes + " MiB");
-            return new MoveBench(settings, client).measure(progress);
+            command.tell("saving " + command.mebibytes + " MiB");
+            return new MoveBench(command, client).measure();
         }
     }
 
-    private Figures measure(Consumer<String> progress) {
+    private Figures measure() {
         CompletableFuture<Void> load = CompletableFuture.runAsync(this::call);
         OpenLoop.sleep(WARM_UP);
         Times calm = new Times();
@@ -85,13 +80,13 @@ public final class MoveBench {
         Times moving = new Times();
         times = moving;
         long slowestNanos = 0;
-        for (int move = 1; move <= settings.moves; move++) {
+        for (int move = 1; move <= command.moves; move++) {
             long startNanos = System.nanoTime();
             client.await(client.frontDesk().move(Move.to("large", 1 + move % 2, Move.Authority.FORCED)), PATIENCE);
             long tookNanos = System.nanoTime() - startNanos;
             slowestNanos = Math.max(slowestNanos, tookNanos);
             OpenLoop.sleep(AFTERMATH);
-            progress.accept("move %d took %.1f s; the slowest call so far took %.0f ms"
+            command.tell("move %d took %.1f s; the slowest call so far took %.0f ms"
                     .formatted(move, tookNanos / 1e9, moving.own.millisAt(100)));
         }
         isOver = true;
@@ -110,7 +105,7 @@ public final class MoveBench {
     }
 
     private void call() {
-        SplittableRandom random = new SplittableRandom(settings.seed);
+        SplittableRandom random = new SplittableRandom(command.seed);
         OpenLoop.run(CALLS_PER_SECOND, Long.MAX_VALUE, () -> isOver, (number, scheduledNanos) -> {
             write(large, random.nextInt(rows), writes++, times.own, scheduledNanos);
             write(neighbours.get((int) (number % 2)), 0, number / 2, times.others, scheduledNanos);

@@ -11,18 +11,16 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.cluster.LocalNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Many times a node's heap, held behind one promise. Producers on the first node flood a promise on the second, which is
  * then resolved to a sink on the third. Meanwhile other vats on all three are called at a steady rate.
  */
-public final class OverloadBench {
+final class OverloadBench {
     /** Under the limit past which a connection is paced, so the flood comes at full speed. */
     private static final long BYTES_PER_PRODUCER = 32 << 20;
 
@@ -30,44 +28,29 @@ public final class OverloadBench {
     private static final int TURNS_IN_FLIGHT = 16;
     private static final Duration STALL = Duration.ofMinutes(2);
 
-    /**
-     * What to run.
-     *
-     * @param calm how long the bystanders are timed alone, after as long again to warm up
-     * @param crash whether the node that holds the messages is killed and restarted before they drain
-     */
-    public record Settings(int heapMebibytes, long heldBytes, Duration calm, boolean crash, long seed) {}
-
-    private final Settings settings;
+    private final OverloadCommand command;
     private final LocalCluster cluster;
     private final Client client;
-    private final Consumer<String> progress;
     private final Figures figures = new Figures();
     private final long messages;
     private long peakResidentBytes;
 
-    private OverloadBench(Settings settings, LocalCluster cluster, Client client, Consumer<String> progress) {
-        this.settings = settings;
+    private OverloadBench(OverloadCommand command, LocalCluster cluster, Client client) {
+        this.command = command;
         this.cluster = cluster;
         this.client = client;
-        this.progress = progress;
-        messages = Math.ceilDiv(settings.heldBytes, Sink.MESSAGE_BYTES);
+        messages = Math.ceilDiv(command.heldBytes, Sink.MESSAGE_BYTES);
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(3)
-                .regions(List.of("eu"))
-                .replicas(1)
-                .heapMebibytes(settings.heapMebibytes)
-                .javaOptions(javaOptions);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
+    static Figures run(OverloadCommand command) {
+        ClusterPlan plan = ClusterPlan.of(3).regions(List.of("eu")).replicas(1).heapMebibytes(command.heap.mebibytes());
+        try (LocalCluster cluster = command.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options);
                     Client outsider = Client.connect(options)) {
                 BENCH.deploy(client);
                 var _ = client.ended().thenRun(outsider::abort);
-                var bench = new OverloadBench(settings, cluster, client, progress);
+                var bench = new OverloadBench(command, cluster, client);
                 return Nodes.whileAlive(cluster, client, () -> bench.measure(new Bystanders(outsider)));
             }
         }
@@ -79,16 +62,16 @@ public final class OverloadBench {
         Sink sink = client.await(client.create(
                 "sink",
                 Sink.class,
-                BENCH.blueprint(Sink.Saved.class, settings.seed).onKernel(2)));
+                BENCH.blueprint(Sink.Saved.class, command.seed).onKernel(2)));
         List<Producer> producers = makeProducers(dam);
-        Latencies calm = merged(bystanders.alone(settings.calm));
+        Latencies calm = merged(bystanders.alone(Duration.ofSeconds(command.seconds)));
 
         figures.put("held_bytes", (double) messages * Sink.MESSAGE_BYTES).put("connections", producers.size());
         Latencies filling = beside(bystanders, "fill_bytes_per_s", () -> fill(producers));
         figures.checkEqual(0, client.await(sink.progress()).taken(), "messages that passed an unresolved promise");
         figures.put("disk_bytes", (double) Nodes.diskBytes(cluster.nodes().get(1)));
-        if (settings.crash) {
-            progress.accept("killing and restarting the node that holds them");
+        if (command.crash) {
+            command.tell("killing and restarting the node that holds them");
             notePeak();
             cluster.nodes().get(1).restart();
             client.await(dam.ping(), Results.PATIENCE);
@@ -107,14 +90,14 @@ public final class OverloadBench {
     }
 
     private List<Producer> makeProducers(Dam dam) {
-        int count = (int) Math.ceilDiv(settings.heldBytes, BYTES_PER_PRODUCER);
+        int count = (int) Math.ceilDiv(command.heldBytes, BYTES_PER_PRODUCER);
         return Results.each(
                 client,
                 IntStream.range(0, count).boxed().toList(),
                 number -> Promise.of(client.create(
                         "producer-" + number,
                         Producer.class,
-                        BENCH.blueprint(Producer.Saved.class, dam, settings.seed, number)
+                        BENCH.blueprint(Producer.Saved.class, dam, command.seed, number)
                                 .onKernel(0))));
     }
 
@@ -139,7 +122,7 @@ public final class OverloadBench {
         for (long turn = 0; turn < turnCount; turn++) {
             long sent = turn * MESSAGES_PER_TURN;
             if (turn % Math.max(turnCount / 8, 1) == 0) {
-                progress.accept("holding " + ((sent * Sink.MESSAGE_BYTES) >> 20) + " MiB");
+                command.tell("holding " + ((sent * Sink.MESSAGE_BYTES) >> 20) + " MiB");
             }
             if (turns.size() == TURNS_IN_FLIGHT) {
                 client.await(turns.remove(), Results.PATIENCE);
@@ -151,7 +134,7 @@ public final class OverloadBench {
     }
 
     private void drain(Dam dam, Sink sink) {
-        progress.accept("draining");
+        command.tell("draining");
         client.await(dam.open(sink), Results.PATIENCE);
         Sink.Progress end = Results.poll(
                 () -> client.await(sink.progress(), Results.PATIENCE), seen -> seen.taken() >= messages, STALL);
@@ -161,8 +144,6 @@ public final class OverloadBench {
     }
 
     private void notePeak() {
-        for (LocalNode node : cluster.nodes()) {
-            peakResidentBytes = Math.max(peakResidentBytes, node.peakResidentBytes());
-        }
+        peakResidentBytes = Math.max(peakResidentBytes, Nodes.peakResidentBytes(cluster));
     }
 }

@@ -15,18 +15,16 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * The memory that an unresolved promise with one waiting continuation takes on one node. The node is then killed and
  * restarted, and every promise is resolved at once.
  */
-public final class PromisesBench {
+final class PromisesBench {
     private static final int BATCH = 500;
     private static final int BATCHES_IN_FLIGHT = 8;
     private static final long LEAST_BETWEEN_REPORTS = 50_000;
@@ -49,19 +47,17 @@ public final class PromisesBench {
         firstId = Mix.of(seed, 0) >>> 40;
     }
 
-    public static Figures run(
-            long count, int heapMebibytes, long seed, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(1)
-                .heapMebibytes(heapMebibytes)
-                .javaOptions(Stream.concat(Footprint.javaOptions(heapMebibytes).stream(), javaOptions.stream())
-                        .toList());
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan);
+    static Figures run(PromisesCommand command) {
+        int heap = (int) (command.heapBytes >> 20);
+        ClusterPlan plan = ClusterPlan.of(1).heapMebibytes(heap).javaOptions(Footprint.javaOptions(heap));
+        try (LocalCluster cluster = command.start(plan);
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
             BENCH.deploy(client);
             return Nodes.whileAlive(
-                    cluster, client, () -> new PromisesBench(client, seed).measure(cluster, count, progress));
+                    cluster,
+                    client,
+                    () -> new PromisesBench(client, command.seed).measure(cluster, command.count, command::tell));
         }
     }
 

@@ -11,35 +11,16 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Rule;
 import java.time.Duration;
-import java.util.List;
-import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
 /** One fault strikes the node or the region of the hottest account, under the peak mix. Chains are timed throughout. */
-public final class RecoverBench {
+final class RecoverBench {
     /** What happens to it. */
-    public enum Trouble {
+    enum Trouble {
         CUT,
         SQUEEZE,
         CLIENTS
     }
-
-    /**
-     * What to run.
-     *
-     * @param scale multiplies the peak load. With none, the load is a little over half of the cluster's measured capacity.
-     * @param clients how many have their sessions on the node, for {@link Trouble#CLIENTS}
-     * @param patience how long to wait for the usual times
-     */
-    public record Settings(
-            Trouble trouble,
-            int nodes,
-            OptionalDouble scale,
-            int clients,
-            Duration warmUp,
-            Duration patience,
-            long seed) {}
 
     /** The most popular account is in the first kernel. */
     private static final int HOT_KERNEL = 0;
@@ -61,40 +42,39 @@ public final class RecoverBench {
 
     private static final double USUAL_FACTOR = 1.2;
 
-    private final Settings settings;
+    private final RecoverCommand command;
     private final LocalCluster cluster;
-    private final Consumer<String> progress;
     private final LocalNode victim;
 
-    private RecoverBench(Settings settings, LocalCluster cluster, Consumer<String> progress) {
-        this.settings = settings;
+    private RecoverBench(RecoverCommand command, LocalCluster cluster) {
+        this.command = command;
         this.cluster = cluster;
-        this.progress = progress;
         victim = cluster.leaderOf(HOT_KERNEL);
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .settings(FIXED_PLACEMENT)
-                .javaOptions(javaOptions);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
-            return new RecoverBench(settings, cluster, progress).run();
+    static Figures run(RecoverCommand command) {
+        ClusterPlan plan = ChainBench.plan(command.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
+                .settings(FIXED_PLACEMENT);
+        try (LocalCluster cluster = command.start(plan)) {
+            return new RecoverBench(command, cluster).run();
         }
     }
 
     private Figures run() {
         var load = PeakRun.farChains(
-                settings.scale.orElse(1), settings.warmUp, CALM.plus(CUT).plus(settings.patience), settings.seed);
+                command.scale == null ? 1 : command.scale,
+                Duration.ofSeconds(command.warmUpSeconds),
+                CALM.plus(CUT).plus(Duration.ofSeconds(command.patienceSeconds)),
+                command.seed);
         // From here, every chain starts in the victim's region.
         String region = cluster.regions().getLast();
-        return settings.scale.isPresent()
-                ? PeakRun.run(cluster, region, load, progress, this::play)
-                : PeakRun.atShareOfCapacity(SHARE_OF_CAPACITY, cluster, region, load, progress, this::play);
+        return command.scale != null
+                ? PeakRun.run(cluster, region, load, command::tell, this::play)
+                : PeakRun.atShareOfCapacity(SHARE_OF_CAPACITY, cluster, region, load, command::tell, this::play);
     }
 
     private void play(ChainLog chains, Figures figures) {
-        int clients = settings.trouble == Trouble.CLIENTS ? settings.clients : 0;
+        int clients = command.trouble == Trouble.CLIENTS ? command.clients : 0;
         try (Callers callers = new Callers(cluster.clientOptions(victim.region()), HOT_KERNEL, clients);
                 NodeWatch watch = new NodeWatch(cluster, victim)) {
             long calmNanos = System.nanoTime();
@@ -103,7 +83,7 @@ public final class RecoverBench {
             double usualMillis = chains.between(calmNanos, faultNanos).millisAt(99);
             strike();
             long healedNanos = System.nanoTime();
-            progress.accept("waiting for the usual times");
+            command.tell("waiting for the usual times");
             OptionalLong usualNanos = awaitUsual(chains, watch, healedNanos, USUAL_FACTOR * usualMillis);
             long endNanos = usualNanos.orElse(System.nanoTime());
 
@@ -121,22 +101,22 @@ public final class RecoverBench {
     }
 
     private void strike() {
-        switch (settings.trouble) {
+        switch (command.trouble) {
             case CUT -> {
-                progress.accept("cutting " + victim.region() + " off for " + CUT.toSeconds() + " s");
+                command.tell("cutting " + victim.region() + " off for " + CUT.toSeconds() + " s");
                 Conditions usual = cluster.conditions();
                 cluster.setConditions(usual.withPartition(victim.region(), Rule.ELSEWHERE));
                 OpenLoop.sleep(CUT);
                 cluster.setConditions(usual);
             }
             case SQUEEZE -> {
-                progress.accept("starving " + victim.name() + " for " + SQUEEZE.toSeconds() + " s");
+                command.tell("starving " + victim.name() + " for " + SQUEEZE.toSeconds() + " s");
                 victim.slowTo(SQUEEZED_SHARE);
                 OpenLoop.sleep(SQUEEZE);
                 victim.resume();
             }
             case CLIENTS -> {
-                progress.accept("restarting " + victim.name());
+                command.tell("restarting " + victim.name());
                 victim.restart();
             }
         }
@@ -145,7 +125,9 @@ public final class RecoverBench {
     /** A node that rejoins takes its kernel back, so the chains before that say nothing of its recovery. */
     private OptionalLong awaitUsual(ChainLog chains, NodeWatch watch, long healedNanos, double usualMillis) {
         OptionalLong usualNanos = OptionalLong.empty();
-        while (usualNanos.isEmpty() && System.nanoTime() - healedNanos < settings.patience.toNanos()) {
+        while (usualNanos.isEmpty()
+                && System.nanoTime() - healedNanos
+                        < Duration.ofSeconds(command.patienceSeconds).toNanos()) {
             OpenLoop.sleep(Duration.ofSeconds(1));
             OptionalLong leadingNanos = watch.leadingSince(healedNanos);
             if (leadingNanos.isPresent()) {

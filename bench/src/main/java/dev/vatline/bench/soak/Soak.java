@@ -32,9 +32,7 @@ import java.util.stream.IntStream;
  * Looks for leaks: steady traffic full of rejected and abandoned promises, under faults, while tables, heap and disk are
  * sampled. A restart would hide a leak on the heap, so one node in each region is never killed, and its heap is judged.
  */
-public final class Soak {
-    /** What to run. Up to {@code overlap} faults come at once. */
-    public record Settings(int nodes, Duration length, double jobsPerSecond, int overlap, long seed) {}
+final class Soak {
 
     private record Sample(long entries, long heapBytes, long diskBytes) {}
 
@@ -46,7 +44,7 @@ public final class Soak {
     private static final Duration PERIOD = Duration.ofSeconds(30);
     private static final Duration STALL = Duration.ofSeconds(60);
 
-    private final Settings settings;
+    private final SoakCommand command;
     private final LocalCluster cluster;
     private final Consumer<String> progress;
     private final SplittableRandom random;
@@ -60,30 +58,29 @@ public final class Soak {
     private final long startNanos = System.nanoTime();
     private volatile boolean isOver;
 
-    private Soak(Settings settings, LocalCluster cluster, Consumer<String> progress) {
-        this.settings = settings;
+    private Soak(SoakCommand command, LocalCluster cluster) {
+        this.command = command;
         this.cluster = cluster;
-        this.progress = line -> progress.accept("%5d s  %s".formatted(elapsed().toSeconds(), line));
-        random = new SplittableRandom(settings.seed);
+        this.progress = line -> command.tell("%5d s  %s".formatted(elapsed().toSeconds(), line));
+        random = new SplittableRandom(command.seed);
         spared = cluster.regions().stream()
                 .map(region -> cluster.node(region + "-1"))
                 .toList();
-        names = IntStream.range(0, settings.nodes * TRADERS_PER_KERNEL)
+        names = IntStream.range(0, command.nodes * TRADERS_PER_KERNEL)
                 .mapToObj(number -> "trader-" + number)
                 .toList();
-        longestWait = Duration.ofMillis(
-                Math.min(LONGEST_WAIT.toMillis(), settings.length.dividedBy(20).toMillis()));
+        longestWait = Duration.ofMillis(Math.min(
+                LONGEST_WAIT.toMillis(),
+                Duration.ofSeconds(command.seconds).dividedBy(20).toMillis()));
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
+    static Figures run(SoakCommand command) {
         // Only the clients that are meant to vanish have sessions without names.
-        ClusterPlan plan = ClusterPlan.of(settings.nodes)
+        ClusterPlan plan = ClusterPlan.of(command.nodes)
                 .conditions(Conditions.NONE.withDelayMillis(DELAY_MILLIS))
-                .settings("[tuning]\nsession_lifetime = \"5s\"\n")
-                .javaOptions(javaOptions);
-        progress.accept("starting " + plan.describe());
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
-            var soak = new Soak(settings, cluster, progress);
+                .settings("[tuning]\nsession_lifetime = \"5s\"\n");
+        try (LocalCluster cluster = command.start(plan)) {
+            var soak = new Soak(command, cluster);
             try {
                 return soak.measure();
             } catch (InterruptedException interrupted) {
@@ -102,7 +99,7 @@ public final class Soak {
         for (String region : cluster.regions()) {
             Jobs own = new Jobs(jobs.size(), connect(region), names, longestWait, outcomes, random.nextLong());
             jobs.add(own);
-            loops.add(repeat(settings.jobsPerSecond / cluster.regions().size(), (_, _) -> own.runOne()));
+            loops.add(repeat(command.jobsPerSecond / cluster.regions().size(), (_, _) -> own.runOne()));
         }
         loops.add(repeat(VANISHING_CLIENTS_PER_SECOND, (number, _) -> vanish(number)));
         figures.put("faults", applyFaults());
@@ -144,16 +141,17 @@ public final class Soak {
                 cluster.nodes().stream().filter(node -> !spared.contains(node)).toList();
         var faults = new Faults(cluster, victims, List.of(FaultKind.values()), random.split());
         var nemesis = new Nemesis(cluster, random.split(), progress);
-        long periodNanos = Math.min(PERIOD.toNanos(), settings.length.toNanos() / Trend.LEAST_SAMPLES);
+        long periodNanos =
+                Math.min(PERIOD.toNanos(), Duration.ofSeconds(command.seconds).toNanos() / Trend.LEAST_SAMPLES);
         int count = 0;
         do {
             long nextNanos = System.nanoTime() + periodNanos;
-            List<Fault> bout = faults.next(1 + random.nextInt(settings.overlap));
+            List<Fault> bout = faults.next(1 + random.nextInt(command.overlap));
             count += bout.size();
             nemesis.apply(bout, LONGEST_FAULT);
             OpenLoop.sleepUntil(nextNanos);
             sample();
-        } while (elapsed().compareTo(settings.length) < 0);
+        } while (elapsed().compareTo(Duration.ofSeconds(command.seconds)) < 0);
         return count;
     }
 

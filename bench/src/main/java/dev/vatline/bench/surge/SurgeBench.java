@@ -10,7 +10,6 @@ import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.cluster.LocalNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +18,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Finds what a cluster can answer in a second, offers it a multiple of that on a fixed schedule, and then watches it
  * recover. Sources on two nodes call counters on a third, so calls arrive faster than they can run.
  */
-public final class SurgeBench {
-    /** What to run. The warm-up lasts as long as the surge, and the other phases a sixth of that {@code length}. */
-    public record Settings(boolean fromClients, double factor, int replicas, int heapMebibytes, Duration length) {}
+final class SurgeBench {
 
     private static final int SOURCE_VATS = 32;
     private static final int SOURCE_CLIENTS = 4;
@@ -35,8 +31,7 @@ public final class SurgeBench {
     private static final int VOLLEYS_IN_FLIGHT = 256;
     private static final double CALM_SHARE = 0.25;
 
-    private final Settings settings;
-    private final Consumer<String> progress;
+    private final SurgeCommand command;
     private final List<Gun> guns = new ArrayList<>();
 
     /** One for each gun, since a client that is slowed blocks its caller. Volleys that are due wait in its queue. */
@@ -45,25 +40,21 @@ public final class SurgeBench {
     private final AtomicLong answered = new AtomicLong();
     private long fired;
 
-    private SurgeBench(Settings settings, Consumer<String> progress) {
-        this.settings = settings;
-        this.progress = progress;
+    private SurgeBench(SurgeCommand command) {
+        this.command = command;
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
+    static Figures run(SurgeCommand command) {
         // A heap that grew only in the surge would make the capacity before it look a third smaller than it is.
-        List<String> options = new ArrayList<>(List.of("-Xms" + settings.heapMebibytes + "m"));
-        options.addAll(javaOptions);
         ClusterPlan plan = ClusterPlan.of(3)
                 .regions(List.of("eu"))
-                .replicas(settings.replicas)
-                .heapMebibytes(settings.heapMebibytes)
-                .javaOptions(options);
-        progress.accept("starting " + plan.describe());
-        var bench = new SurgeBench(settings, progress);
+                .replicas(command.replicas)
+                .heapMebibytes(command.heap.mebibytes())
+                .javaOptions(List.of("-Xms" + command.heap.mebibytes() + "m"));
+        var bench = new SurgeBench(command);
         List<Client> clients = new ArrayList<>();
-        try (LocalCluster cluster = LocalCluster.start(plan)) {
-            for (int number = 0; number < (settings.fromClients ? SOURCE_CLIENTS : 1); number++) {
+        try (LocalCluster cluster = command.start(plan)) {
+            for (int number = 0; number < (command.fromClients ? SOURCE_CLIENTS : 1); number++) {
                 clients.add(Client.connect(cluster.clientOptions("eu").onKernel(number % TARGET_KERNEL)));
             }
             BENCH.deploy(clients.getFirst());
@@ -76,9 +67,9 @@ public final class SurgeBench {
     }
 
     private void arm(List<Client> clients) {
-        for (int number = 0; number < (settings.fromClients ? SOURCE_CLIENTS : SOURCE_VATS); number++) {
+        for (int number = 0; number < (command.fromClients ? SOURCE_CLIENTS : SOURCE_VATS); number++) {
             guns.add(
-                    settings.fromClients
+                    command.fromClients
                             ? Gun.inClient(clients.get(number), number, TARGET_KERNEL)
                             : Gun.inVat(clients.getFirst(), number, number % TARGET_KERNEL, TARGET_KERNEL));
         }
@@ -86,24 +77,25 @@ public final class SurgeBench {
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())));
     }
 
+    /** The warm-up lasts as long as the surge, and the other phases a sixth of that. */
     private Figures measure(LocalCluster cluster) {
-        Duration phase = settings.length.dividedBy(6);
-        progress.accept("finding the capacity");
+        Duration phase = Duration.ofSeconds(command.seconds).dividedBy(6);
+        command.tell("finding the capacity");
         // On few cores the compiler is busy for this long, and a capacity that was taken sooner would be too low.
-        saturate(settings.length);
+        saturate(Duration.ofSeconds(command.seconds));
         double capacity = saturate(phase);
         Latencies before = offer(capacity * CALM_SHARE, after(phase));
         awaitAnswers();
 
-        progress.accept("offering %.0f calls a second".formatted(capacity * settings.factor * Gun.VOLLEY_CALLS));
+        command.tell("offering %.0f calls a second".formatted(capacity * command.factor * Gun.VOLLEY_CALLS));
         List<Double> shares = new ArrayList<>();
         for (int part = 0; part < 6; part++) {
-            shares.add(answersPerSecond(() -> offer(capacity * settings.factor, after(phase))) / capacity);
-            progress.accept("answering %.0f%% of the capacity".formatted(100 * shares.getLast()));
+            shares.add(answersPerSecond(() -> offer(capacity * command.factor, after(phase))) / capacity);
+            command.tell("answering %.0f%% of the capacity".formatted(100 * shares.getLast()));
         }
         long backlog = fired - answered.get();
 
-        progress.accept("recovering");
+        command.tell("recovering");
         long startNanos = System.nanoTime();
         BooleanSupplier outOfPatience = after(Results.PATIENCE);
         double draining = answersPerSecond(() -> offer(
@@ -128,10 +120,7 @@ public final class SurgeBench {
                 .put("recovery_s", recoverySeconds)
                 .put("p99_before_ms", before.millisAt(99))
                 .put("p99_after_ms", after.millisAt(99))
-                .put("peak_rss_bytes", (double) cluster.nodes().stream()
-                        .mapToLong(LocalNode::peakResidentBytes)
-                        .max()
-                        .orElseThrow());
+                .put("peak_rss_bytes", (double) Nodes.peakResidentBytes(cluster));
         long calls = fired * Gun.VOLLEY_CALLS;
         long right = Results.poll(
                 () -> guns.stream().mapToLong(gun -> gun.right().getAsLong()).sum(), sum -> sum == calls, phase);

@@ -83,7 +83,7 @@ public final class AbandonCommand implements Callable<Integer> {
                 return ExitCode.USAGE;
             }
             if (!lost.isEmpty()) {
-                operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
+                operator.change(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
                 System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
             }
             print(salvage(operator));
@@ -101,11 +101,7 @@ public final class AbandonCommand implements Callable<Integer> {
 
     private List<Integer> choose(Operator operator, ClusterMap map) {
         Set<Integer> lost = new TreeSet<>(kernels);
-        if (lost.stream()
-                .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
-            throw new IllegalArgumentException(
-                    "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
-        }
+        Operator.requireKernels(kernels, map);
         if (region != null) {
             if (map.nodes().stream().noneMatch(node -> node.region().equals(region))) {
                 throw new IllegalArgumentException(

@@ -49,42 +49,34 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (stoppedKernel != null) {
-            return copyStopped(stoppedKernel);
-        }
-        Meter meter = new Meter();
-        Manifest manifest;
+        long id = new SecureRandom().nextLong();
         try (Operator operator = new Operator(cluster)) {
-            manifest = Backup.take(
-                    operator.client(),
-                    CompletableFuture::join,
-                    folder,
-                    new SecureRandom().nextLong(),
-                    Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                    (done, kernels, bytes) -> meter.show(() ->
-                            "Copying: %s so far, %d of %d kernels done".formatted(Words.size(bytes), done, kernels)));
+            Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+            System.out.println(
+                    stoppedKernel == null ? copy(operator, id, now) : copyStopped(operator, stoppedKernel, id, now));
         }
-        BackupSummary summary = BackupSummary.of(manifest);
-        System.out.println(json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".");
         return 0;
     }
 
-    private int copyStopped(int kernel) throws IOException {
-        Manifest manifest;
-        try (Operator operator = new Operator(cluster)) {
-            manifest = StoppedCopy.take(
-                    operator.client(),
-                    CompletableFuture::join,
-                    kernel,
-                    folder,
-                    new SecureRandom().nextLong(),
-                    Instant.now().truncatedTo(ChronoUnit.SECONDS));
-        }
-        System.out.println(
-                json
-                        ? Json.line(new StoppedSummary(kernel, manifest.rows(), manifest.bytes()))
-                        : "Saved what is left of kernel %d in %s: %d rows, %s. Read it with `vatline export`."
-                                .formatted(kernel, folder, manifest.rows(), Words.size(manifest.bytes())));
-        return 0;
+    private String copy(Operator operator, long id, Instant now) throws IOException {
+        Meter meter = new Meter();
+        Manifest manifest = Backup.take(
+                operator.client(),
+                CompletableFuture::join,
+                folder,
+                id,
+                now,
+                (done, kernels, bytes) -> meter.show(
+                        () -> "Copying: %s so far, %d of %d kernels done".formatted(Words.size(bytes), done, kernels)));
+        BackupSummary summary = BackupSummary.of(manifest);
+        return json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".";
+    }
+
+    private String copyStopped(Operator operator, int kernel, long id, Instant now) throws IOException {
+        Manifest manifest = StoppedCopy.take(operator.client(), CompletableFuture::join, kernel, folder, id, now);
+        return json
+                ? Json.line(new StoppedSummary(kernel, manifest.rows(), manifest.bytes()))
+                : "Saved what is left of kernel %d in %s: %d rows, %s. Read it with `vatline export`."
+                        .formatted(kernel, folder, manifest.rows(), Words.size(manifest.bytes()));
     }
 }

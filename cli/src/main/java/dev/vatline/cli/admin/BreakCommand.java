@@ -3,7 +3,6 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -48,10 +47,5 @@ public final class BreakCommand extends Diagnosis<Breaker.Broken> {
                         ? "Any later resolution is discarded."
                         : "It was the result of " + broken.call()
                                 + ", which may have run or may still run. Its answer is discarded.");
-    }
-
-    @Override
-    int exitCode(Breaker.Broken broken) {
-        return ExitCode.OK;
     }
 }

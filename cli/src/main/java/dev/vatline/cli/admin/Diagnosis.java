@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -66,13 +67,15 @@ abstract class Diagnosis<T> implements Callable<Integer> {
 
     abstract void print(T result);
 
-    abstract int exitCode(T result);
+    int exitCode(T result) {
+        return ExitCode.OK;
+    }
 
     @Override
     public final Integer call() throws IOException {
         checkArguments();
         try (Operator operator = new Operator(cluster)) {
-            Probe probe = operator.probe(this::progress);
+            Probe probe = new Probe(operator.client(), CompletableFuture::join, this::progress);
             T result = gather(probe);
             if (json) {
                 System.out.println(Json.line(result));

@@ -84,7 +84,7 @@ abstract class IncidentsCommand implements Callable<Integer> {
         }
         long named = (long) retry.names().length + ending.names().length;
         try (Operator operator = new Operator(cluster)) {
-            Incidents incidents = new Incidents(operator.probe((_, _) -> {}), space, vat, type);
+            Incidents incidents = new Incidents(operator.probe(), space, vat, type);
             long retried = carryOut(retry, incidents);
             long ended = carryOut(ending, incidents);
             if (json) {

@@ -6,7 +6,6 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.Words;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -109,11 +108,6 @@ public final class InspectCommand extends Diagnosis<VatContents> {
                         Words.size(message.sizeBytes()),
                         message.description()));
         section("Mail", contents.messages(), () -> System.out.print(mail));
-    }
-
-    @Override
-    int exitCode(VatContents contents) {
-        return ExitCode.OK;
     }
 
     private static void print(VatContents.SavedObject object) {

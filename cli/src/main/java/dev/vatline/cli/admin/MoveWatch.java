@@ -22,7 +22,7 @@ public final class MoveWatch {
             return;
         }
         try (Operator operator = new Operator(cluster)) {
-            Probe probe = operator.probe((_, _) -> {});
+            Probe probe = operator.probe();
             MoveProgress progress = new MoveProgress(probe, vat, source);
             String said = "";
             long advancedNanos = System.nanoTime();

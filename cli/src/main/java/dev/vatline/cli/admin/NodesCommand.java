@@ -45,7 +45,7 @@ public final class NodesCommand {
             try (Operator operator = new Operator(cluster)) {
                 for (Amendment amendment : amendments) {
                     checkNewcomer(operator, amendment);
-                    operator.amend(amendment);
+                    operator.change(amendment);
                 }
                 if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
                     System.out.println(done);
@@ -90,9 +90,7 @@ public final class NodesCommand {
         List<Integer> surplus;
         try (Operator operator = new Operator(change.cluster)) {
             Charter charter = operator.charter();
-            surplus = keepsKernels
-                    ? List.of()
-                    : SurplusKernels.without(name, charter, () -> operator.probe((_, _) -> {}));
+            surplus = keepsKernels ? List.of() : SurplusKernels.without(name, charter, operator::probe);
         }
         Amendment drain = new Amendment.Drain(name);
         return change.make(

@@ -1,27 +1,21 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.cli.ClusterOptions;
-import dev.vatline.client.ClientOptions;
-import dev.vatline.node.admin.AdminClient;
+import dev.vatline.cluster.Inspector;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.node.diagnosis.Probe;
-import dev.vatline.platform.netty.NettyLoop;
-import dev.vatline.platform.netty.NettyNetwork;
-import dev.vatline.platform.tls.Tls;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
-final class Operator implements AutoCloseable {
+final class Operator extends Inspector {
     private static final Duration POLL = Duration.ofMillis(500);
 
     /** While a node is dead, each new leader of the map takes nine seconds to learn who is alive. This allows for several. */
@@ -29,18 +23,12 @@ final class Operator implements AutoCloseable {
 
     private static final String NO_ANSWER = "the cluster did not answer: ";
 
-    private final NettyLoop loop;
-    private final AdminClient client;
-
     Operator(ClusterOptions cluster) throws IOException {
-        ClientOptions options = cluster.operatorOptions();
-        NettyNetwork network = new NettyNetwork(Tls.forClient(Objects.requireNonNull(options.authority())));
-        loop = NettyLoop.start("vatline-operator");
-        client = new AdminClient(loop, network, options.addresses(), options.token());
+        super(cluster.operatorOptions());
     }
 
     <T extends AdminReply> T ask(AdminRequest request, Class<T> expected) {
-        return expect(client.ask(request).join(), expected);
+        return expect(client().ask(request).join(), expected);
     }
 
     private static <T extends AdminReply> T expect(AdminReply reply, Class<T> expected) {
@@ -52,19 +40,11 @@ final class Operator implements AutoCloseable {
         };
     }
 
-    Probe probe(Probe.Progress progress) {
-        return new Probe(client, CompletableFuture::join, progress);
-    }
-
-    AdminClient client() {
-        return client;
-    }
-
-    void amend(Amendment amendment) {
+    void change(Amendment amendment) {
         boolean needsCheckIns = amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace;
         AdminRequest request = new AdminRequest.Amend(amendment);
         expect(
-                (needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(),
+                (needsCheckIns ? client().ask(request, CHECK_INS_PATIENCE) : client().ask(request)).join(),
                 AdminReply.Done.class);
     }
 
@@ -86,7 +66,7 @@ final class Operator implements AutoCloseable {
         String said = "";
         boolean wasSilent = false;
         while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
-            AdminReply reply = client.ask(new AdminRequest.Status(), POLL).join();
+            AdminReply reply = client().ask(new AdminRequest.Status(), POLL).join();
             List<String> problems;
             if (reply instanceof AdminReply.Unavailable(String reason)) {
                 problems = List.of(wasSilent ? said : NO_ANSWER + reason);
@@ -110,8 +90,10 @@ final class Operator implements AutoCloseable {
         return status();
     }
 
-    @Override
-    public void close() {
-        loop.close();
+    static void requireKernels(List<Integer> kernels, ClusterMap map) {
+        int count = map.kernels().size();
+        if (kernels.stream().anyMatch(kernel -> kernel < 0 || kernel >= count)) {
+            throw new IllegalArgumentException("the kernels are numbered from 0 to " + (count - 1));
+        }
     }
 }

@@ -75,11 +75,7 @@ public final class RetireCommand implements Callable<Integer> {
     private List<Integer> choose(ClusterMap map) {
         String region = choice.region;
         if (region == null) {
-            if (choice.kernels.stream()
-                    .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
-                throw new IllegalArgumentException(
-                        "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
-            }
+            Operator.requireKernels(choice.kernels, map);
             return choice.kernels.stream().distinct().sorted().toList();
         }
         if (!map.regions().contains(region)) {

@@ -115,7 +115,7 @@ public final class StatusCommand implements Callable<Integer> {
                 reports.clusterVersion(),
                 health.isServing(),
                 health.problems(),
-                Incidents.waitingWork(health, () -> operator.probe((_, _) -> {})),
+                Incidents.waitingWork(health, operator::probe),
                 health.notices(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)

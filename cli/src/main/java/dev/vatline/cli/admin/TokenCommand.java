@@ -9,7 +9,6 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.runtime.Grant;
 import java.io.IOException;
@@ -81,7 +80,7 @@ public final class TokenCommand {
             issue(
                     token,
                     file,
-                    operator::amend,
+                    operator::change,
                     () -> operator.client()
                             .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
                             .join());
@@ -106,8 +105,8 @@ public final class TokenCommand {
             throws IOException {
         Grant more = new Grant(holder, false, names == null ? List.of() : patterns(names));
         try (Operator operator = new Operator(cluster)) {
-            operator.amend(new Amendment.Widen(more));
-            charter(operator).tokens().stream()
+            operator.change(new Amendment.Widen(more));
+            operator.charter().tokens().stream()
                     .filter(token -> token.isOf(holder))
                     .forEach(token -> System.out.println("The token " + token.name() + " now has the "
                             + token.grant().describe() + "."));
@@ -177,7 +176,7 @@ public final class TokenCommand {
         List<String> unaware;
         String risk = "";
         try (Operator operator = new Operator(cluster)) {
-            Token token = charter(operator).tokens().stream()
+            Token token = operator.charter().tokens().stream()
                     .filter(known -> known.name().equals(name))
                     .findFirst()
                     .orElseThrow(() -> new IllegalArgumentException("there is no token named " + name));
@@ -186,14 +185,14 @@ public final class TokenCommand {
                         + " that can administer, which also shows that the other works");
             }
             try {
-                operator.amend(new Amendment.Revoke(name));
+                operator.change(new Amendment.Revoke(name));
             } catch (IllegalStateException unconfirmed) {
-                if (charter(operator).tokens().contains(token)) {
+                if (operator.charter().tokens().contains(token)) {
                     throw unconfirmed;
                 }
                 risk = ". If the nodes that know are lost first, the revocation is lost with them";
             }
-            long version = charter(operator).version();
+            long version = operator.charter().version();
             unaware = operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
                     .nodesBehind(version);
         }
@@ -219,11 +218,6 @@ public final class TokenCommand {
             Files.delete(file);
             throw failure;
         }
-    }
-
-    private static Charter charter(Operator operator) {
-        return operator.ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
-                .charter();
     }
 
     /** The line for a configuration file. */

@@ -1,5 +1,13 @@
 package dev.vatline.cli.bench;
 
+import dev.vatline.bench.balance.BalanceCommand;
+import dev.vatline.bench.calls.CallsCommand;
+import dev.vatline.bench.log.LogCommand;
+import dev.vatline.bench.move.MoveBenchCommand;
+import dev.vatline.bench.overload.OverloadCommand;
+import dev.vatline.bench.promises.PromisesCommand;
+import dev.vatline.bench.recover.RecoverCommand;
+import dev.vatline.bench.sizes.SizesCommand;
 import picocli.CommandLine.Command;
 
 /** {@code vatline bench}. */

@@ -1,9 +1,11 @@
 package dev.vatline.cli.bench;
 
 import dev.vatline.bench.chain.ChainBench;
+import dev.vatline.bench.load.Benchmark;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.platform.inject.Conditions;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,7 @@ final class ChainCommand extends Benchmark {
     private ClusterOptions cluster = new ClusterOptions();
 
     @Override
-    Figures measure() throws IOException {
+    protected Figures measure() throws IOException {
         requireWithin("--seconds", seconds, 1, 86_400);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
         requireWithin("--vats-per-node", vatsPerNode, 1, 10_000);
@@ -106,7 +108,12 @@ final class ChainCommand extends Benchmark {
             require(
                     !cluster.isRemote() && generators == 1 && generator == 0,
                     "to use a running cluster or several generators, name the run with --run");
-            return ChainBench.runLocally(settings, nodes, spread, runAhead, lossPercent, javaOptions, this::tell);
+            ClusterPlan plan = ChainBench.plan(
+                    nodes, Conditions.NONE.withDelayMillis(delayMillis).withLossPercent(lossPercent));
+            if (spread) {
+                plan.spread(true).replicas(3);
+            }
+            return ChainBench.runLocally(settings, plan.runningAhead(runAhead), this);
         }
         require(
                 !spread && !runAhead && lossPercent == 0 && javaOptions.isEmpty(),

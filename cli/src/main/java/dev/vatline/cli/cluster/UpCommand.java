@@ -1,6 +1,6 @@
 package dev.vatline.cli.cluster;
 
-import dev.vatline.cli.SyncDelay;
+import dev.vatline.bench.load.SyncDelay;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;

@@ -35,8 +35,7 @@ abstract class JarCommand extends Connected {
     private @Nullable List<String> reach;
 
     // Lets a jar pass where a check cannot prove it safe. Off, since a mistaken word gives wrong answers. Use it once
-    // you
-    // have checked what the refusal asks. It has no gain to measure. See journal/upgrades-that-prove.md.
+    // you have checked what the refusal asks. It has no gain to measure. See journal/upgrades-that-prove.md.
     @Option(
             names = "--vouch",
             paramLabel = "CLAIM",

@@ -1,9 +1,9 @@
-package dev.vatline.cli.bench;
+package dev.vatline.bench.load;
 
 import picocli.CommandLine.Option;
 
 /** The heap of the nodes that are overloaded. */
-final class NodeHeap {
+public final class NodeHeap {
     @Option(
             names = "--heap",
             paramLabel = "SIZE",
@@ -12,7 +12,7 @@ final class NodeHeap {
             description = "Each node's heap.")
     private long bytes;
 
-    int mebibytes() {
+    public int mebibytes() {
         return (int) (bytes >> 20);
     }
 }

@@ -1,23 +1,24 @@
-package dev.vatline.cli.bench;
+package dev.vatline.bench.load;
 
-import dev.vatline.bench.load.Figures;
-import dev.vatline.cli.SyncDelay;
-import dev.vatline.cli.Usage;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** What all benchmarks share. Figures go to standard output, and progress to standard error. */
-abstract class Benchmark implements Callable<Integer> {
+public abstract class Benchmark implements Callable<Integer> {
     @Option(names = "--seed", order = 100, paramLabel = "N", description = "Fixes the workload's random choices.")
-    long seed = 1;
+    public long seed = 1;
 
     @Option(
             names = "--node-option",
@@ -25,7 +26,7 @@ abstract class Benchmark implements Callable<Integer> {
             paramLabel = "OPTION",
             showDefaultValue = Visibility.NEVER,
             description = "A JVM option for every node, such as a profiler's. Can be repeated.")
-    List<String> javaOptions = new ArrayList<>();
+    protected List<String> javaOptions = new ArrayList<>();
 
     @Mixin
     private SyncDelay syncDelay = new SyncDelay();
@@ -37,7 +38,7 @@ abstract class Benchmark implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init") // Set by picocli.
     private CommandSpec spec;
 
-    abstract Figures measure() throws IOException;
+    protected abstract Figures measure() throws IOException;
 
     @Override
     public final Integer call() throws IOException {
@@ -50,19 +51,28 @@ abstract class Benchmark implements Callable<Integer> {
         return figures.wrong().isEmpty() ? 0 : 1;
     }
 
-    final void tell(String progress) {
+    /** Starts a temporary cluster. The user's JVM options come after the plan's, and so override them. */
+    public final LocalCluster start(ClusterPlan plan) {
+        tell("starting " + plan.describe());
+        return LocalCluster.start(plan.javaOptions(
+                Stream.concat(plan.javaOptions().stream(), javaOptions.stream()).toList()));
+    }
+
+    public final void tell(String progress) {
         PrintWriter error = spec.commandLine().getErr();
         error.println(progress);
         error.flush();
     }
 
-    final void requireWithin(String option, Number value, long least, long most) {
+    protected final void requireWithin(String option, Number value, long least, long most) {
         require(
                 value.doubleValue() >= least && value.doubleValue() <= most,
                 option + " must be from " + least + " to " + most + ", not " + value);
     }
 
-    final void require(boolean holds, String otherwise) {
-        Usage.require(spec, holds, otherwise);
+    protected final void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new ParameterException(spec.commandLine(), otherwise);
+        }
     }
 }

@@ -1,16 +1,18 @@
-package dev.vatline.cli.bench;
+package dev.vatline.bench.promises;
 
+import dev.vatline.bench.load.Benchmark;
 import dev.vatline.bench.load.Figures;
-import dev.vatline.bench.promises.PromisesBench;
+import dev.vatline.bench.load.Size;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/** {@code vatline bench promises}. */
 @Command(
         name = "promises",
         description = "Measure the memory of unresolved promises on one node, restart it, and resolve them all.")
-final class PromisesCommand extends Benchmark {
+public final class PromisesCommand extends Benchmark {
     @Option(names = "--count", paramLabel = "N", description = "Promises, each with one waiting continuation.")
-    private long count = 1_000_000;
+    long count = 1_000_000;
 
     @Option(
             names = "--heap",
@@ -18,11 +20,11 @@ final class PromisesCommand extends Benchmark {
             converter = Size.class,
             defaultValue = "1g",
             description = "The node's heap.")
-    private long heapBytes;
+    long heapBytes;
 
     @Override
-    Figures measure() {
+    protected Figures measure() {
         requireWithin("--count", count, 1, 1_000_000_000);
-        return PromisesBench.run(count, (int) (heapBytes >> 20), seed, javaOptions, this::tell);
+        return PromisesBench.run(this);
     }
 }

@@ -1,14 +1,15 @@
-package dev.vatline.cli.bench;
+package dev.vatline.bench.sizes;
 
+import dev.vatline.bench.load.Benchmark;
 import dev.vatline.bench.load.Figures;
-import dev.vatline.bench.sizes.SizesBench;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
+/** {@code vatline bench sizes}. */
 @Command(name = "sizes", description = "Time everything else that users call, at its usual size or a multiple of it.")
-final class SizesCommand extends Benchmark {
+public final class SizesCommand extends Benchmark {
     @Option(
             names = "--only",
             paramLabel = "CASE",
@@ -27,7 +28,7 @@ final class SizesCommand extends Benchmark {
     private int replicas = 3;
 
     @Override
-    Figures measure() {
+    protected Figures measure() {
         require(scale > 0 && scale <= 10, "--scale must be above 0 and at most 10");
         require(replicas == 1 || replicas == 3, "--replicas must be 1 or 3, not " + replicas);
         requireWithin("--warm-ups", warmUps, 0, 100);

@@ -1,4 +1,4 @@
-package dev.vatline.cli;
+package dev.vatline.bench.load;
 
 import dev.vatline.platform.inject.SlowDisk;
 import java.util.List;
@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** A mixin for commands that start nodes, which can give them slow disks. */
 public final class SyncDelay {
@@ -21,10 +22,10 @@ public final class SyncDelay {
 
     /** The nodes' JVM options, with what this adds. */
     public List<String> addTo(List<String> javaOptions, CommandSpec spec) {
-        Usage.require(
-                spec,
-                millis >= 0 && millis <= LONGEST_MILLIS,
-                "--sync-delay must be from 0 to " + LONGEST_MILLIS + ", not " + millis);
+        if (!(millis >= 0 && millis <= LONGEST_MILLIS)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--sync-delay must be from 0 to " + LONGEST_MILLIS + ", not " + millis);
+        }
         return millis == 0
                 ? javaOptions
                 : Stream.concat(javaOptions.stream(), Stream.of(SlowDisk.javaOption(millis)))
