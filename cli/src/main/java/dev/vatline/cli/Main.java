@@ -4,6 +4,7 @@ import dev.vatline.cli.admin.AbandonCommand;
 import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
+import dev.vatline.cli.admin.ClusterVersionCommand;
 import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.ExportCommand;
 import dev.vatline.cli.admin.FailuresCommand;
@@ -82,6 +83,7 @@ public final class Main {
             NodesCommand.class,
             RetireCommand.class,
             PlacementCommand.class,
+            ClusterVersionCommand.class,
             OverrideCommand.class,
             AbandonCommand.class,
             TokenCommand.class,

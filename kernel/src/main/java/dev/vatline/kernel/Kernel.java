@@ -176,4 +176,10 @@ public interface Kernel {
 
     /** Makes repairs that a {@link Surveyor} has found. Returns false if others have been made since its survey. */
     boolean repair(Repair.Batch batch);
+
+    /** From its next batch on, it writes the forms of this cluster version, and no release that lacks that can open its rows. */
+    void raiseVersion(int version);
+
+    /** Saves a table's row again, in the form of its version, if the row still exists. */
+    void rewrite(byte[] key);
 }

@@ -399,6 +399,16 @@ final class Machine implements Kernel {
         return protocol.repairing.apply(batch);
     }
 
+    @Override
+    public void raiseVersion(int version) {
+        store.raiseVersion(version);
+    }
+
+    @Override
+    public void rewrite(byte[] key) {
+        store.rewrite(key);
+    }
+
     /**
      * All vats' alarms are in one queue. So while that is behind, they ring at least as fast as they are set, or one vat's would keep the others' waiting
      * without end. The turns that set more wait meanwhile, since they too stop at a full batch.

@@ -1,12 +1,14 @@
 package dev.vatline.node;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Workload;
 import dev.vatline.log.Replica;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.NodeReport.StalledLink;
+import dev.vatline.node.admin.VersionReport;
 import dev.vatline.node.ahead.RunAhead;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -189,6 +191,7 @@ final class NodeLoop implements PeerRouter.Listener {
         List<Workload> workloads = new ArrayList<>();
         drivers.forEach(driver -> driver.tell(kernel -> workloads.add(kernel.workload(REPORTED_VATS))));
         MapLeader keeper = replicas.mapLeader();
+        int newest = Versions.OF_RELEASE.newest();
         return new NodeReport(
                 self.id(),
                 self.savedVersion(),
@@ -201,7 +204,12 @@ final class NodeLoop implements PeerRouter.Listener {
                 stalled,
                 meters.read(tracer, peers.channels().bytesSent(), usage),
                 ClockReport.of(time, loop, replicas.drivers()),
-                new Activity(workloads, keeper == null ? List.of() : keeper.moves()));
+                new Activity(workloads, keeper == null ? List.of() : keeper.moves()),
+                new VersionReport(
+                        newest,
+                        replicas.all().stream()
+                                .mapToInt(ReplicaHost::migratedVersion)
+                                .reduce(newest, Math::min)));
     }
 
     /** An order for a kernel that no longer runs here is dropped, and the map's leader gives another. */

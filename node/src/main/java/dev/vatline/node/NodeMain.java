@@ -32,7 +32,7 @@ public final class NodeMain {
         }
     }
 
-    /** Returns only when the node has been drained and removed. Throws if the map contradicts its file, or another process has its name. */
+    /** Returns only when the node has been drained and removed. Throws if the map contradicts its file or release, or another process has its name. */
     public static void run(NodeConfig config) {
         LastResort resort = new LastResort();
         Thread.setDefaultUncaughtExceptionHandler(resort);

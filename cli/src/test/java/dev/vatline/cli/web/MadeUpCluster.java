@@ -1,5 +1,6 @@
 package dev.vatline.cli.web;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatLoad;
@@ -9,7 +10,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
-import dev.vatline.node.charter.ClusterVersion;
+import dev.vatline.node.admin.VersionReport;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.CertificateExpiry;
@@ -58,7 +59,7 @@ final class MadeUpCluster {
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
                         .toList(),
-                ClusterVersion.SUPPORTED);
+                Versions.FIRST);
     }
 
     static AdminReply.Reports withoutAsia(long seconds) {
@@ -108,7 +109,8 @@ final class MadeUpCluster {
                         0,
                         new Usage(0, 0, 0, 0, 0, List.of(new CertificateExpiry("node", 0, leftMillis(id))))),
                 new ClockReport(true, 0, List.of()),
-                new Activity(List.of(workload(id)), List.of()));
+                new Activity(List.of(workload(id)), List.of()),
+                new VersionReport(Versions.FIRST, Versions.FIRST));
     }
 
     /** The first node's certificate has expired, and the second's soon will. */

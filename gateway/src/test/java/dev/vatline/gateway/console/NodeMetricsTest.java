@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.VersionReport;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
@@ -72,7 +73,20 @@ class NodeMetricsTest {
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
         NodeMetrics.write(
-                new NodeReport(0, 1, true, 0, 0, 0, List.of(), backlogs, List.of(), vitals, clock, Activity.NONE),
+                new NodeReport(
+                        0,
+                        1,
+                        true,
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        backlogs,
+                        List.of(),
+                        vitals,
+                        clock,
+                        Activity.NONE,
+                        new VersionReport(4, 4)),
                 mayName,
                 out);
         return out.toString();

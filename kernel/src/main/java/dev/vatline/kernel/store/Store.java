@@ -6,6 +6,7 @@ import dev.vatline.base.LargeArray;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +19,6 @@ import java.util.function.IntConsumer;
 
 /** A kernel's rows, its tables over them, and the two counters that never go back: names and time. */
 public final class Store {
-    /** The version of every format in {@link Space}. Rows in an earlier one must be migrated first. */
-    public static final int VERSION = 4;
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
     private static final int FULL_BATCH_CHANGES = 5_000;
@@ -44,6 +43,7 @@ public final class Store {
     private final List<Table<?>> tables = new ArrayList<>();
     private final long[] sizes = new long[Space.CODES];
     private final Encoder encoder = new Encoder(1024);
+    private int version = Versions.OF_RELEASE.oldest();
     private long nextSerial = Names.FIRST_SERIAL;
     private long timeMillis;
     private long openedMillis = Long.MAX_VALUE;
@@ -75,6 +75,24 @@ public final class Store {
 
     public int kernel() {
         return kernel;
+    }
+
+    /** The cluster version whose forms of rows and frames this kernel writes. It reads those of all the release's {@link Versions}. */
+    public int version() {
+        return version;
+    }
+
+    public void raiseVersion(int to) {
+        if (to > version) {
+            version = to;
+            noteChange();
+        }
+    }
+
+    /** Has the next flush write a table's row again. */
+    public void rewrite(byte[] row) {
+        Key key = Key.of(row);
+        var _ = tableOf(Space.of(row)).edit(key.major(), key.minor());
     }
 
     /** Opens the one table of a space. */
@@ -220,7 +238,7 @@ public final class Store {
         }
         blobs.flush();
         if (changed) {
-            encoder.number(VERSION)
+            encoder.number(version)
                     .number(kernel)
                     .number(nextSerial)
                     .number(timeMillis)
@@ -249,11 +267,12 @@ public final class Store {
     }
 
     private void readHeader(Decoder in) {
-        long version = in.number();
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    "kernel " + kernel + " is stored in format " + version + ", and this release reads " + VERSION);
+        int stored = in.count();
+        if (stored < Versions.FIRST || stored > Versions.OF_RELEASE.newest()) {
+            throw new IllegalStateException("kernel " + kernel + " is stored in format " + stored
+                    + ", and this release has " + Versions.OF_RELEASE);
         }
+        version = Math.max(version, stored);
         long owner = in.number();
         if (owner != kernel) {
             throw new IllegalStateException("these rows belong to kernel " + owner + ", not to kernel " + kernel);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.MemoryRows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,7 +180,7 @@ class StoreTest {
         store.flush();
         assertThatThrownBy(() -> new Store(4, rows, 1, 1, 1)).hasMessageContaining("belong to kernel 3");
 
-        rows.put(new byte[] {Space.HEADER.code()}, new byte[] {Store.VERSION + 1});
+        rows.put(new byte[] {Space.HEADER.code()}, new byte[] {(byte) (Versions.OF_RELEASE.newest() + 1)});
         assertThatThrownBy(() -> open(1)).hasMessageContaining("is stored in format");
     }
 

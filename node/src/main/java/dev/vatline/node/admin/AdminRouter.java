@@ -91,11 +91,7 @@ public final class AdminRouter {
             case AdminRequest.OverrideGate order -> overrideIfFounded(order.group(), who, reply);
             case AdminRequest.Found _ -> found(reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
-            case AdminRequest.Amend(Amendment amendment) ->
-                askGroup(
-                        new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment)),
-                        Charter.KEEPERS,
-                        reply);
+            case AdminRequest.Amend(Amendment amendment) -> amend(amendment, who, reply);
             case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _, AdminRequest.PermitFounding _ ->
                 reply.accept(new AdminReply.Refused("only a node can propose"));
             case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _ -> askGroup(request, Charter.KEEPERS, reply);
@@ -153,6 +149,25 @@ public final class AdminRouter {
             } else {
                 finish(entry.getKey(), null);
             }
+        }
+    }
+
+    /** The keepers refuse a proposal from an older charter, so no node can have joined since the nodes were asked. */
+    private void amend(Amendment amendment, String who, Consumer<AdminReply> reply) {
+        Signed proposal =
+                new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment));
+        if (amendment instanceof Amendment.Raise(int version)) {
+            ask(
+                    new AdminRequest.Status(),
+                    everyone(),
+                    this::reports,
+                    status -> new UpgradeProgress((AdminReply.Reports) status)
+                            .objection(version)
+                            .ifPresentOrElse(
+                                    reason -> reply.accept(new AdminReply.Refused(reason)),
+                                    () -> askGroup(proposal, Charter.KEEPERS, reply)));
+        } else {
+            askGroup(proposal, Charter.KEEPERS, reply);
         }
     }
 

@@ -233,6 +233,7 @@ public final class Health {
                         .formatted(Labels.printable(inbox.load().name()), inbox.waiting()));
         return Stream.of(
                         consequences().stream(),
+                        new UpgradeProgress(reports).notice().stream(),
                         CertificateWarnings.of(reports, CertificateExpiry::comesSoon).stream(),
                         ofTime,
                         ofInboxes)

@@ -26,7 +26,8 @@ public record NodeReport(
         List<StalledLink> stalledLinks,
         Vitals vitals,
         ClockReport clock,
-        Activity activity) {
+        Activity activity,
+        VersionReport versions) {
     /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
@@ -47,6 +48,7 @@ public record NodeReport(
                         .toList(),
                 vitals.plus(other.vitals),
                 clock.plus(other.clock),
-                activity.plus(other.activity));
+                activity.plus(other.activity),
+                versions.plus(other.versions));
     }
 }

@@ -66,6 +66,7 @@ public record KeeperEntries(Rows rows) {
                 List.of("token create", token.name(), token.grant().describe());
             case Amendment.Widen it ->
                 List.of("token widen", it.more().holder(), it.more().describe());
+            case Amendment.Raise(int version) -> List.of("cluster-version", String.valueOf(version), "");
             case Amendment.Revoke(String name) -> List.of("token revoke", name, "");
         };
     }

@@ -3,7 +3,7 @@ package dev.vatline.node.backup;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import dev.vatline.kernel.store.Store;
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
@@ -20,7 +20,7 @@ import java.util.List;
  *
  * @param started all that had committed by then is in the backup
  * @param kernels by number
- * @param rowFormat the {@link Store#VERSION} of the release that wrote it
+ * @param rowFormat the cluster's version, so any release that could serve the cluster can restore it
  */
 public record Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels, int rowFormat) {
     private static final byte[] MAGIC = "vatline backup\n".getBytes(StandardCharsets.US_ASCII);
@@ -28,11 +28,11 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
     private static final int DIGEST_BYTES = 32;
 
     public Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels) {
-        this(id, started, charter, kernels, Store.VERSION);
+        this(id, started, charter, kernels, charter.clusterVersion());
     }
 
     boolean needsMigration() {
-        return rowFormat < Store.VERSION;
+        return rowFormat < Versions.OF_RELEASE.newest();
     }
 
     public Origin origin() {
@@ -71,7 +71,7 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
             return Decoder.whole(Arrays.copyOfRange(bytes, MAGIC.length, end), in -> {
                 require(file, "is", in.number(), FORMAT);
                 long rowFormat = in.number();
-                require(file, "lists rows that are", rowFormat, Store.VERSION);
+                require(file, "lists rows that are", rowFormat, Versions.OF_RELEASE.newest());
                 return new Manifest(
                         in.number(),
                         Instant.ofEpochMilli(in.number()),

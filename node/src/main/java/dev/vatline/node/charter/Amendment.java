@@ -33,6 +33,9 @@ public sealed interface Amendment {
     /** Moves every kernel's followers to where another placement has them. */
     record Place(Placement placement) implements Amendment {}
 
+    /** Raises the {@link ClusterVersion}. The node that passes this on has found that every node has it. */
+    record Raise(int version) implements Amendment {}
+
     record Issue(Token token) implements Amendment {}
 
     /** Gives all of a holder's tokens these rights, and every other that it has had. */

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
@@ -58,7 +59,7 @@ public record Charter(
         pastRights = List.copyOf(pastRights);
     }
 
-    /** One that nobody has amended. */
+    /** One that nobody has amended. It has the oldest version, since a node with an empty folder starts from it in any cluster. */
     public Charter(
             long fingerprint,
             Layout layout,
@@ -77,7 +78,7 @@ public record Charter(
                 restoredKernels,
                 List.of(),
                 List.of(),
-                ClusterVersion.FIRST);
+                Versions.OF_RELEASE.oldest());
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -208,17 +209,16 @@ public record Charter(
     }
 
     public static Charter decode(byte[] bytes) {
+        int clusterVersion = ClusterVersion.of(bytes);
+        if (clusterVersion > Versions.OF_RELEASE.newest()) {
+            throw new MalformedException(ClusterVersion.explainLack(clusterVersion));
+        }
         Charter charter = Decoder.whole(bytes, in -> {
             int format = in.tag();
-            int clusterVersion = format < FORMAT ? ClusterVersion.UNRECORDED : in.count();
-            if (clusterVersion > ClusterVersion.SUPPORTED) {
-                throw new MalformedException(
-                        "the cluster is at version %d, and this release has only version %d. Run a later release"
-                                .formatted(clusterVersion, ClusterVersion.SUPPORTED));
-            }
             if (format != FORMAT) {
                 throw Decoder.unknown("charter", format);
             }
+            in.count();
             return new Charter(
                     in.number(),
                     Layout.read(in),

@@ -1,18 +1,33 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Versions;
+
 /**
- * The formats and protocols that every node of a cluster is known to have. It is in the {@link Charter}, and only rises. A node's
- * copy may be behind, so a version allows new forms and never forbids the last ones.
+ * The version whose forms a cluster writes. It is in the {@link Charter}, and rises only when an operator asks, once every node's
+ * release {@linkplain Versions has} the next. A node's copy may be behind, so a version allows new forms and never forbids the last ones.
  */
 public final class ClusterVersion {
-    /** That of a charter from the first three releases, which kept none. */
-    public static final int UNRECORDED = 3;
-
-    /** That of every first charter. Founders work theirs out alone, whichever release they run, so this never changes. */
-    public static final int FIRST = 4;
-
-    /** The newest that this release has. */
-    public static final int SUPPORTED = 4;
-
     private ClusterVersion() {}
+
+    /** That of a charter in this release's format or any later one. */
+    public static int of(byte[] charter) {
+        Decoder in = new Decoder(charter);
+        int format = in.tag();
+        if (format < Versions.FIRST) {
+            throw Decoder.unknown("charter", format);
+        }
+        return in.count();
+    }
+
+    /** Tells an operator why this release cannot serve at a version that it lacks. */
+    public static String explainLack(int version) {
+        return "the cluster is at version %d, and this release has %s. %s"
+                .formatted(
+                        version,
+                        Versions.OF_RELEASE,
+                        version > Versions.OF_RELEASE.newest()
+                                ? "Run a later release"
+                                : "Upgrade one release at a time, and raise the cluster's version after each");
+    }
 }

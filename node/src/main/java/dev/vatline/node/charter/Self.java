@@ -27,7 +27,7 @@ public final class Self implements Topology {
     private volatile boolean knowsTokens = true;
     private volatile boolean areAllKeepersUp;
     private volatile String configuredRegion = "";
-    private Consumer<String> whenMisplaced = _ -> {};
+    private Consumer<String> whenUnfit = _ -> {};
 
     public Self(String name, Charter charter) {
         this.name = name;
@@ -52,7 +52,7 @@ public final class Self implements Topology {
     /** Says when the map puts this node in another region, where its replicas would not survive what they should. */
     public synchronized void requireRegion(String region, Consumer<String> otherwise) {
         configuredRegion = region;
-        whenMisplaced = otherwise;
+        whenUnfit = otherwise;
         agreesWith(charter());
     }
 
@@ -60,13 +60,17 @@ public final class Self implements Topology {
     public synchronized boolean agreesWith(Charter charter) {
         Member member = charter.map().named(name);
         if (member != null && !configuredRegion.isEmpty() && !member.region().equals(configuredRegion)) {
-            whenMisplaced.accept(
-                    ("%1$s has the region %2$s in its configuration, but was added to the region %3$s. If the file"
-                                    + " is wrong, correct it. If not, run `vatline nodes drain %1$s` and add the machine under a new name")
-                            .formatted(name, configuredRegion, member.region()));
+            cannotServe(("%1$s has the region %2$s in its configuration, but was added to the region %3$s. If the file"
+                            + " is wrong, correct it. If not, run `vatline nodes drain %1$s` and add the machine under a new name")
+                    .formatted(name, configuredRegion, member.region()));
             return false;
         }
         return true;
+    }
+
+    /** Has the process end, through the same listener as {@link #requireRegion}. */
+    public synchronized void cannotServe(String reason) {
+        whenUnfit.accept(reason);
     }
 
     public Charter charter() {

@@ -62,7 +62,7 @@ public final class ClientAcceptor implements Acceptor {
     }
 
     /** Gives a client whose token was recognized its port, or refuses it. */
-    void admit(Accepted connection, Token token, long mapVersion, TokenCheck.Asker handshake) {
+    void admit(Accepted connection, Token token, long mapVersion, int version, TokenCheck.Asker handshake) {
         boolean isSpare = connected.get() >= capacity.clients;
         if (isSpare && (!token.grant().administer() || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
             handshake.refused(Cause.UNAVAILABLE, fullness());
@@ -75,7 +75,7 @@ public final class ClientAcceptor implements Acceptor {
         }
         LoopClients first = loops.getFirst();
         connection.moveTo(
-                first.loop, new ClientPort(this, self, first, connection, token, isSpare).welcome(mapVersion));
+                first.loop, new ClientPort(this, self, first, connection, token, isSpare, version).welcome(mapVersion));
         connection.admit();
     }
 

@@ -1,11 +1,13 @@
 package dev.vatline.node.client;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.node.telemetry.Complaints;
+import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.wire.ClusterMap;
@@ -21,6 +23,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     private final ClientAcceptor acceptor;
     private final Accepted connection;
     private long mapVersion;
+    private int version;
     private boolean isGreeted;
     private boolean isOver;
 
@@ -55,11 +58,17 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     }
 
     private void greet(ToNode.Hello hello) {
+        int clusterVersion = self.charter().clusterVersion();
+        version = Math.min(clusterVersion, hello.versions().newest());
         if (hello.version() != ToNode.VERSION) {
             refused(
                     Cause.VERSION,
-                    "the client speaks version %d, and the node version %d: use the client library and command of the node's release"
-                            .formatted(hello.version(), ToNode.VERSION));
+                    "the client is of a release before 0.4.0: use the client library and command of the node's release");
+        } else if (!hello.versions().has(version) || !Versions.OF_RELEASE.has(version)) {
+            refused(
+                    Cause.VERSION,
+                    "the client has %s, and the cluster is at version %d: use the client library and command of the node's release, %s"
+                            .formatted(hello.versions(), clusterVersion, Version.NAME));
         } else if (!hello.cluster().isEmpty()
                 && !hello.cluster().equals(self.map().cluster())) {
             refused(Cause.OTHER_CLUSTER, "this node is not of the cluster " + Labels.printable(hello.cluster()));
@@ -83,7 +92,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     @Override
     public void recognized(Token token) {
         if (!isOver) {
-            acceptor.admit(connection, token, mapVersion, this);
+            acceptor.admit(connection, token, mapVersion, version, this);
             isOver = true;
         }
     }

@@ -57,6 +57,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private final Token token;
     private final long welcomedMillis;
 
+    /** The version whose forms the client reads and writes. */
+    private final int version;
+
     /** Whether it came past the node's limit of clients, and so may only administer. */
     private final boolean isSpare;
 
@@ -72,7 +75,14 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private int idleTicks;
 
     ClientPort(
-            ClientAcceptor acceptor, Self self, LoopClients home, Accepted connection, Token token, boolean isSpare) {
+            ClientAcceptor acceptor,
+            Self self,
+            LoopClients home,
+            Accepted connection,
+            Token token,
+            boolean isSpare,
+            int version) {
+        this.version = version;
         this.isSpare = isSpare;
         this.acceptor = acceptor;
         this.self = self;
@@ -87,7 +97,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     /** Answers the hello of a client that has this version of the map. */
     ClientPort welcome(long mapVersion) {
         home.ports.add(this);
-        send(new FromNode.Welcome(self.id(), self.charter().fingerprint(), told.version() > mapVersion ? told : null));
+        send(new FromNode.Welcome(
+                self.id(), self.charter().fingerprint(), told.version() > mapVersion ? told : null, version));
         return this;
     }
 

@@ -59,6 +59,8 @@ final class Amender {
             }
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);
+            case Amendment.Raise(int version) ->
+                amender.draft.clusterVersion = Math.max(charter.clusterVersion(), version);
             case Amendment.Retire(List<Integer> kernels, String region) -> amender.retirements.start(kernels, region);
             case Amendment.Keep(List<Integer> kernels) -> amender.retirements.cancel(kernels);
             case Amendment.Emptied(int kernel) -> amender.retirements.close(kernel);

@@ -24,7 +24,6 @@ final class CheckIns {
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
-    private final Map<Integer, Integer> supportedVersions = new HashMap<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private long regionReturnedMillis;
@@ -41,18 +40,6 @@ final class CheckIns {
     void heard(int node, long atMillis) {
         heardMillis.put(node, atMillis);
         absentSinceMillis.remove(node);
-    }
-
-    void supports(int node, int clusterVersion) {
-        supportedVersions.put(node, clusterVersion);
-    }
-
-    /** The newest cluster version that every node has. It is zero while one is silent, since that may come back on any release. */
-    int commonVersion(ClusterMap map) {
-        return map.members().stream()
-                .mapToInt(node -> isPresent(node.id()) ? supportedVersions.getOrDefault(node.id(), 0) : 0)
-                .min()
-                .orElse(0);
     }
 
     /** Notes what a kernel's leader has said of it. */

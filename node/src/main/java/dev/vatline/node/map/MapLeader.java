@@ -106,6 +106,7 @@ public final class MapLeader {
     public static Rows.Row restoredRow(Charter founding, Charter old) {
         CharterDraft draft = new CharterDraft(founding);
         draft.pastRights = old.holders().rights();
+        draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
         return new Rows.Row(Charter.rowKey(), draft.finish().encode());
     }
 
@@ -123,7 +124,7 @@ public final class MapLeader {
     }
 
     void reported(int node, PeerMessage.CheckIn checkIn) {
-        roll.supports(node, checkIn.supportedVersion());
+
         measurements.add(node, checkIn.load());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
@@ -185,6 +186,7 @@ public final class MapLeader {
             case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
                 roll.isComplete(latest.map());
             case Amendment.Add _,
+                    Amendment.Raise _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _,
@@ -260,7 +262,7 @@ public final class MapLeader {
             return;
         }
         CharterDraft draft = new CharterDraft(latest);
-        draft.clusterVersion = Math.max(draft.clusterVersion, roll.commonVersion(latest.map()));
+
         for (Seat seat : settled) {
             if (seat.equals(latest.seat(seat.kernel()))
                     && new Retreats(draft, roll).of(seat).isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
@@ -118,10 +119,7 @@ public final class MapSync implements MapLeader.Outlet {
     /** The saved charter, or the first one if none is saved or its file is damaged. */
     public static Charter load(Storage storage, Charter founding) {
         byte[] saved = storage.load(Charter.FILE);
-        if (saved != null) {
-            return Migrations.readCharter(saved);
-        }
-        return storage.hasRunInOldFormat() ? founding.withClusterVersion(ClusterVersion.UNRECORDED) : founding;
+        return saved == null ? founding : Migrations.readOwnCharter(saved);
     }
 
     public void start() {
@@ -219,8 +217,16 @@ public final class MapSync implements MapLeader.Outlet {
         }
     }
 
-    /** Takes a peer's copy of the charter, if it is newer. */
+    /** Takes a peer's copy of the charter, if it is newer. One that shows that this release cannot serve ends the node. */
     public void offered(byte[] bytes) {
+        int clusterVersion = ClusterVersion.of(bytes);
+        // To a node that has a real charter, an earlier version is only old news.
+        if (self.knowsTokens()
+                ? clusterVersion > Versions.OF_RELEASE.newest()
+                : !Versions.OF_RELEASE.has(clusterVersion)) {
+            self.cannotServe(ClusterVersion.explainLack(clusterVersion));
+            return;
+        }
         Charter charter = Charter.decode(bytes);
         if (charter.fingerprint() != self.charter().fingerprint()) {
             throw new MalformedException("a charter of another cluster");
@@ -234,8 +240,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            var report = new PeerMessage.CheckIn(
-                    pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, ClusterVersion.SUPPORTED);
+            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load);
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {

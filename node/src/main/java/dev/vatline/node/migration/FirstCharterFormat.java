@@ -2,9 +2,9 @@ package dev.vatline.node.migration;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.platform.wire.ClusterMap;
 
@@ -25,7 +25,7 @@ final class FirstCharterFormat {
         in.list(members -> members.list(Decoder::count));
         in.list(Token::read);
         in.count();
-        Encoder out = new Encoder().tag(Charter.FORMAT).number(ClusterVersion.UNRECORDED);
+        Encoder out = new Encoder().tag(Charter.FORMAT).number(Versions.FIRST);
         out.raw(stored, 1, stored.length - 1);
         if (in.remaining() == 0) {
             out.number(0);

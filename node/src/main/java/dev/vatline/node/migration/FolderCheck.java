@@ -29,7 +29,7 @@ public final class FolderCheck {
         this.storage = storage;
         byte[] saved = storage.load(Charter.FILE);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
-        Charter charter = saved == null ? founding : Migrations.readCharter(saved);
+        Charter charter = saved == null ? founding : Migrations.readOwnCharter(saved);
         Migrations.obstacles().forEach(each -> each.inFolder(storage, charter).ifPresent(obstacles::add));
         storage.groups().stream().filter(group -> !isGone(group, charter)).forEach(group -> check(group, charter));
     }

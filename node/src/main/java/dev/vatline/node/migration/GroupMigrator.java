@@ -2,11 +2,13 @@ package dev.vatline.node.migration;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Takes a group's rows through the migrations that they lack. How far it has come is one of those rows. */
 public final class GroupMigrator {
@@ -14,6 +16,7 @@ public final class GroupMigrator {
 
     private final StoredGroup group;
     private final List<Migration> migrations;
+    private final int beforeServing;
     private int applied;
     private byte[] position = Migration.start();
 
@@ -22,16 +25,21 @@ public final class GroupMigrator {
         this(group, group.id() == Charter.KEEPERS ? Migrations.ofKeepers() : Migrations.ofKernels());
     }
 
-    GroupMigrator(StoredGroup group, List<Migration> migrations) {
+    GroupMigrator(StoredGroup group, List<Migration> first) {
+        this(group, first, group.id() == Charter.KEEPERS ? List.of() : Migrations.whileServing());
+    }
+
+    GroupMigrator(StoredGroup group, List<Migration> first, List<Migration> whileServing) {
         this.group = group;
-        this.migrations = migrations;
+        migrations = Stream.concat(first.stream(), whileServing.stream()).toList();
+        beforeServing = first.size();
         byte[] progress = group.rows().get(PROGRESS_KEY);
         if (progress != null) {
             Decoder in = new Decoder(progress);
             applied = in.count();
             position = in.bytes();
         } else if (group.id() != Charter.KEEPERS && Restored.isBlank(group.rows())) {
-            applied = migrations.size();
+            applied = beforeServing;
             saveProgress();
         }
         if (applied + (position.length > 0 ? 1 : 0) > migrations.size()) {
@@ -64,7 +72,17 @@ public final class GroupMigrator {
         return Arrays.equals(key, PROGRESS_KEY);
     }
 
+    /** Whether the group may be opened. */
     public boolean isDone() {
+        return applied >= beforeServing;
+    }
+
+    /** Does a step of those that remain, if any do, in the kernel's next batch. Returns whether all have now run. */
+    boolean stepBeside(Kernel serving) {
+        if (applied < migrations.size()) {
+            group.servedBy(serving);
+            step();
+        }
         return applied == migrations.size();
     }
 
@@ -80,7 +98,7 @@ public final class GroupMigrator {
     /** For an operator. */
     String describe() {
         return "it is bringing its rows to this release's format: migration %d of %d"
-                .formatted(applied + 1, migrations.size());
+                .formatted(applied + 1, beforeServing);
     }
 
     private void saveProgress() {

@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change to the format of a group's rows. The group's leader runs it before it serves, a step at a time. Each step commits
+ * One change to the format of a group's rows. The group's leader runs it a step at a time. Each step commits
  * together with the position that it returns, so no step is lost or repeated, whoever leads next. Keep nothing in fields.
  */
 interface Migration {
@@ -38,6 +38,11 @@ interface Migration {
             }
             return last;
         };
+    }
+
+    /** Has the serving kernel, which reads both forms, save each row of a table again. */
+    static Migration rewriting(Space space) {
+        return ofRows(space, (group, row) -> group.rewrite(row.key()));
     }
 
     /** The rows must belong to no table, and mention no blob. */

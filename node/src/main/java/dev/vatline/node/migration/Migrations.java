@@ -1,8 +1,10 @@
 package dev.vatline.node.migration;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,14 @@ public final class Migrations {
         return all;
     }
 
+    /**
+     * Those of the release's newest version, which are numbered after {@link #ofKernels}. They run once the cluster has that
+     * version, while the kernel serves. The release that stops reading the old forms moves them to that list.
+     */
+    static List<Migration> whileServing() {
+        return List.<Migration>of();
+    }
+
     /** Of the rows that the map's keepers have beside the charter. They also run on a new cluster's empty rows. */
     static List<Migration> ofKeepers() {
         return List.of();
@@ -52,6 +62,15 @@ public final class Migrations {
         return obstacles().stream()
                 .flatMap(obstacle -> obstacle.inCharter(earlier).stream())
                 .toList();
+    }
+
+    /** Reads the copy in a node's folder. A backup's may be of any age, but a node must have its cluster's version. */
+    public static Charter readOwnCharter(byte[] stored) {
+        Charter charter = readCharter(stored);
+        if (!Versions.OF_RELEASE.has(charter.clusterVersion())) {
+            throw new CannotMigrateException(ClusterVersion.explainLack(charter.clusterVersion()));
+        }
+        return charter;
     }
 
     /** Reads a charter that this or any earlier release stored. */

@@ -3,6 +3,7 @@ package dev.vatline.node.migration;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -10,6 +11,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.node.charter.Charter;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -28,6 +30,7 @@ public final class StoredGroup {
     private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
     private @Nullable Store store;
     private @Nullable PrefixWalk walk;
+    private @Nullable Kernel serving;
     private long readRows;
     private long readBytes;
 
@@ -55,6 +58,9 @@ public final class StoredGroup {
 
     /** A kernel's store, which is flushed at the end of the step. */
     Store store() {
+        if (serving != null) {
+            throw new IllegalStateException("the serving kernel has the store");
+        }
         if (store == null) {
             store = new Store(id, rows, settings.rowsInMemory(), settings.blobBytes(), settings.chunkBytes());
         }
@@ -65,6 +71,15 @@ public final class StoredGroup {
     @SuppressWarnings("unchecked") // One migration has the step to itself, and gives a space one type.
     <V> Table<V> table(Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         return (Table<V>) tables.computeIfAbsent(space, _ -> store().table(space, writer, reader));
+    }
+
+    /** From now on the kernel has the store, and a migration may only read rows and {@link #rewrite} them. */
+    void servedBy(Kernel kernel) {
+        serving = kernel;
+    }
+
+    void rewrite(byte[] key) {
+        Objects.requireNonNull(serving).rewrite(key);
     }
 
     /** Reads a table's row, and the blobs that it mentions. */

@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -366,7 +367,9 @@ public final class Channels {
                 loopNumber,
                 lane,
                 incarnations.introductionTo(member.id()),
-                incarnations.of(member.id()));
+                incarnations.of(member.id()),
+                Versions.OF_RELEASE,
+                charter.clusterVersion());
         PeerConnection line = new PeerConnection(
                 this,
                 member.id(),

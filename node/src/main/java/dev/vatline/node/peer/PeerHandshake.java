@@ -1,6 +1,7 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
@@ -66,7 +67,10 @@ public final class PeerHandshake implements Connection.Listener {
                 refuse("its first message was not a hello");
             }
         } catch (MalformedException e) {
-            refuse("it sent something malformed: " + e.getMessage());
+            // What follows the hello of a node with a later charter may be in a later form.
+            if (!isFetching) {
+                refuse("it sent something malformed: " + e.getMessage());
+            }
         }
     }
 
@@ -81,23 +85,40 @@ public final class PeerHandshake implements Connection.Listener {
         Member member = charter.map().named(name);
         if (objection != null) {
             refuse(objection);
-        } else if (member != null) {
+        } else if (member != null && understand(hello, charter)) {
             meet(member, hello);
         } else if (charter.map().hasRemoved(name)) {
             connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
             refuse(name + " has been removed from the cluster");
-        } else if (hello.charterVersion() > charter.version()) {
+        } else if (hello.charterVersion() > charter.version()
+                || (member != null && hasTruerFirstCharter(hello, charter))) {
             isFetching = true;
-            connection.send(new PeerMessage.Fetch(charter.version()).encode());
+            connection.send(new PeerMessage.Fetch(0).encode());
+        } else if (member != null) {
+            // With this charter it either catches up, or finds that its release must stop.
+            connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
+            refuse("the cluster is at version %d, but %s is at version %d and its release has %s"
+                    .formatted(charter.clusterVersion(), name, hello.clusterVersion(), hello.versions()));
         } else {
             refuse(Labels.printable(name) + " is not in the cluster's map: run `vatline nodes add`");
         }
     }
 
+    private static boolean understand(PeerMessage.Hello hello, Charter charter) {
+        return Versions.OF_RELEASE.has(hello.clusterVersion())
+                && hello.versions().has(charter.clusterVersion());
+    }
+
+    /** A node with an empty folder works out a first charter with its own oldest version, which the cluster may not have reached. */
+    private static boolean hasTruerFirstCharter(PeerMessage.Hello hello, Charter charter) {
+        return hello.charterVersion() == charter.version() && hello.clusterVersion() < charter.clusterVersion();
+    }
+
     private @Nullable String objection(PeerMessage.Hello hello, Charter charter) {
         String cluster = charter.map().cluster();
         if (hello.version() != PeerMessage.VERSION) {
-            return "the protocol's versions differ: %d and %d".formatted(hello.version(), PeerMessage.VERSION);
+            return "the protocol's versions differ: %d and %d. Releases before 0.4.0 cannot serve beside later ones"
+                    .formatted(hello.version(), PeerMessage.VERSION);
         } else if (!hello.cluster().equals(cluster)) {
             return "the nodes belong to different clusters, %s and %s"
                     .formatted(Labels.printable(hello.cluster()), cluster);

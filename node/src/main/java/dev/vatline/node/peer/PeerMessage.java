@@ -2,6 +2,7 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -11,7 +12,7 @@ import java.util.List;
 
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {
-    /** The version of this protocol, and of the kernels' and logs' inside it. */
+    /** Tells these hellos from those of releases that had no {@link Versions}. It never changes again. */
     int VERSION = 6;
 
     /** About one connection. */
@@ -32,11 +33,13 @@ public sealed interface PeerMessage {
     sealed interface OfMap extends ForNode {}
 
     /**
-     * Opens a connection. Its tag and version keep their form in every version.
+     * Opens a connection. It keeps its form in every version, as do {@link Refused}, {@link Fetch} and {@link CharterCopy}.
      *
      * @param to the node that was meant, in case another now has its address.
      * @param loop the sender's. The receiver moves the connection to its own loop of that number.
      * @param meant the number of the process that the packets behind this one are for, if the sender knows of one
+     * @param versions those that the sender reads
+     * @param clusterVersion the one that it writes
      */
     record Hello(
             int version,
@@ -47,8 +50,35 @@ public sealed interface PeerMessage {
             int loop,
             Lane lane,
             Incarnation sender,
-            long meant)
-            implements OfLine {}
+            long meant,
+            Versions versions,
+            int clusterVersion)
+            implements OfLine {
+        /** From this release, at its oldest version. */
+        public Hello(
+                int version,
+                long fingerprint,
+                String cluster,
+                String to,
+                long charterVersion,
+                int loop,
+                Lane lane,
+                Incarnation sender,
+                long meant) {
+            this(
+                    version,
+                    fingerprint,
+                    cluster,
+                    to,
+                    charterVersion,
+                    loop,
+                    lane,
+                    sender,
+                    meant,
+                    Versions.OF_RELEASE,
+                    Versions.OF_RELEASE.oldest());
+        }
+    }
 
     /** The first answer to a member's {@link Hello}. */
     record Introduction(Incarnation sender) implements OfLine, Occasional {}
@@ -211,8 +241,7 @@ public sealed interface PeerMessage {
      * @param filled a bit for each kernel whose replica there is not empty
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
      */
-    record CheckIn(
-            List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load, int supportedVersion)
+    record CheckIn(List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load)
             implements OfMap {}
 
     /**

@@ -16,10 +16,12 @@ import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -31,7 +33,8 @@ import java.util.stream.Stream;
  * interface's records comes after its name. None may contain its own type, no {@code int} may be negative, and only a
  * {@link Census} may be null.
  *
- * <p>So renaming such a record, or changing its components, changes the protocol. Nothing that is stored uses this.
+ * <p>So renaming such a record, or changing its components, changes the protocol. The exception is an {@link Optional} that is added
+ * as its last component: an earlier release skips that, and its own records are read as lacking it. Nothing that is stored uses this.
  */
 public final class Records {
     private record Form(BiConsumer<Object, Encoder> writer, Function<Decoder, ?> reader) {}
@@ -90,6 +93,11 @@ public final class Records {
     private static Form of(Type type) {
         if (type instanceof ParameterizedType list) {
             Form item = of(list.getActualTypeArguments()[0]);
+            if (list.getRawType() == Optional.class) {
+                return new Form(
+                        (value, out) -> out.optional(((Optional<?>) value).orElse(null), item.writer),
+                        in -> Optional.ofNullable(in.optional(item.reader)));
+            }
             return new Form((items, out) -> out.list((List<?>) items, item.writer::accept), in -> in.list(item.reader));
         }
         return FORMS.get((Class<?>) type);
@@ -128,20 +136,36 @@ public final class Records {
 
     private static Form ofRecord(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
+        int required = (int) Stream.of(components)
+                .takeWhile(each -> each.getType() != Optional.class)
+                .count();
         List<Form> forms =
                 Stream.of(components).map(each -> of(each.getGenericType())).toList();
         Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         Constructor<?> constructor = reflect(() -> type.getConstructor(types));
         return new Form(
                 (value, out) -> {
+                    List<byte[]> additions = new ArrayList<>();
                     for (int i = 0; i < components.length; i++) {
                         Method accessor = components[i].getAccessor();
-                        forms.get(i).writer.accept(reflect(() -> accessor.invoke(value)), out);
+                        Encoder to = i < required ? out : new Encoder();
+                        forms.get(i).writer.accept(reflect(() -> accessor.invoke(value)), to);
+                        if (i >= required) {
+                            additions.add(to.finish());
+                        }
                     }
+                    out.list(additions, (bytes, to) -> to.bytes(bytes));
                 },
                 in -> {
                     Object[] parts = new Object[components.length];
-                    Arrays.setAll(parts, i -> forms.get(i).reader.apply(in));
+                    Arrays.setAll(parts, i -> i < required ? forms.get(i).reader.apply(in) : Optional.empty());
+                    int additions = in.count();
+                    for (int i = required; i - required < additions; i++) {
+                        byte[] addition = in.bytes();
+                        if (i < parts.length) {
+                            parts[i] = Decoder.whole(addition, forms.get(i).reader);
+                        }
+                    }
                     return reflect(() -> constructor.newInstance(parts));
                 });
     }

@@ -1,6 +1,7 @@
 package dev.vatline.node.replica;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.flow.PeerPolicy;
@@ -20,6 +21,7 @@ import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.node.migration.GroupMigrator;
 import dev.vatline.node.migration.LeaderMigration;
+import dev.vatline.node.migration.ServingMigration;
 import dev.vatline.node.migration.StoredGroup;
 import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
@@ -87,6 +89,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     private @Nullable Leadership leadership;
     private @Nullable LeaderMigration migration;
+    private @Nullable ServingMigration servingMigration;
     private @Nullable KernelDriver driver;
     private @Nullable MapLeader mapLeader;
     private int term;
@@ -161,6 +164,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         isMapRecent = mayFound;
         forbidSecondFounding();
         tellOfGone();
+        followVersion();
         checkHistory();
     }
 
@@ -418,7 +422,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             } else if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
-                migrate(granted, () -> startMap(granted));
+                migrate(granted, _ -> startMap(granted));
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
@@ -432,11 +436,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     @Override
     public void open(Leadership finality) {
-        migrate(finality, () -> startKernel(finality));
+        migrate(finality, migrator -> startKernel(finality, migrator));
     }
 
     /** A kernel's batches that ran ahead have been decided by now, since they can only be undone on the rows that they wrote. */
-    private void migrate(Leadership granted, Runnable then) {
+    private void migrate(Leadership granted, Consumer<GroupMigrator> then) {
         GroupMigrator migrator;
         try {
             migrator = new GroupMigrator(new StoredGroup(group, granted.rows(), node.charter(), leaders.settings()));
@@ -446,7 +450,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             placeWaitingClients();
             return;
         }
-        migration = new LeaderMigration(migrator, granted, loop, then, this::failed);
+        migration = new LeaderMigration(migrator, granted, loop, () -> then.accept(migrator), this::failed);
         migration.start();
     }
 
@@ -456,10 +460,13 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         started();
     }
 
-    private void startKernel(Leadership finality) {
-        driver = leaders.startKernel(group, finality, loop, this, recorders.get());
+    private void startKernel(Leadership finality, GroupMigrator migrator) {
+        KernelDriver opened = leaders.startKernel(group, finality, loop, this, recorders.get());
+        driver = opened;
         driver.tell(kernel -> kernel.lead(term, last -> Replica.isOverrideBetween(last, term)));
         tellOfGone();
+        servingMigration = new ServingMigration(migrator, opened);
+        followVersion();
         started();
         placeWaitingClients();
     }
@@ -564,6 +571,17 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         });
     }
 
+    private void followVersion() {
+        if (servingMigration != null) {
+            servingMigration.follow(node.charter().clusterVersion());
+        }
+    }
+
+    /** How far the kernel that serves here has been migrated. With none, nothing is owed. */
+    public int migratedVersion() {
+        return servingMigration == null ? Versions.OF_RELEASE.newest() : servingMigration.reachedVersion();
+    }
+
     private void tellOfGone() {
         ClusterMap map = node.map();
         if (driver != null && map.liveKernels().size() < map.kernels().size()) {
@@ -607,6 +625,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             migration.stop();
             migration = null;
         }
+        servingMigration = null;
         capture.end();
         KernelDriver stopped = driver;
         driver = null;

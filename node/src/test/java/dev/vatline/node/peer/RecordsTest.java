@@ -24,6 +24,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -71,11 +72,27 @@ class RecordsTest {
         }
     }
 
+    public record Earlier(String name) {}
+
+    public record Later(String name, Optional<Long> added) {}
+
+    @Test
+    void aComponentThatALaterReleaseAddsIsSkippedOrAbsent() {
+        Later later = new Later("ann", Optional.of(7L));
+
+        assertThat(read(Later.class, Records.write(Later.class, later, new Encoder())))
+                .isEqualTo(later);
+        assertThat(read(Earlier.class, Records.write(Later.class, later, new Encoder())))
+                .isEqualTo(new Earlier("ann"));
+        assertThat(read(Later.class, Records.write(Earlier.class, new Earlier("ann"), new Encoder())))
+                .isEqualTo(new Later("ann", Optional.empty()));
+    }
+
     @Test
     void whatATypeRefusesIsMalformed() {
-        assertMalformed(Speed.class, new Encoder().number(100).number(0), "always stalled");
+        assertMalformed(Speed.class, new Encoder().number(100).number(0).number(0), "always stalled");
         assertMalformed(Speed.class, new Encoder().number(-1).number(0), "not -1");
-        assertMalformed(LoadReport.class, new Encoder().raw(new byte[8], 0, 8), "0 loops");
+        assertMalformed(LoadReport.class, new Encoder().raw(new byte[32], 0, 32), "0 loops");
         assertMalformed(Address.class, new Encoder().text("no\nport"), "\"no?port\" is not host:port");
     }
 
@@ -92,7 +109,10 @@ class RecordsTest {
     /** Between them they have every kind of every sealed interface within the type. */
     private List<?> samplesOf(Type generic) throws ReflectiveOperationException {
         if (generic instanceof ParameterizedType list) {
-            return List.of(samplesOf(list.getActualTypeArguments()[0]));
+            List<?> items = samplesOf(list.getActualTypeArguments()[0]);
+            return list.getRawType() == Optional.class
+                    ? items.stream().map(Optional::of).toList()
+                    : List.of(items);
         }
         Class<?> type = (Class<?>) generic;
         if (FIXED.containsKey(type)) {

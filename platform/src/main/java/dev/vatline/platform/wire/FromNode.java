@@ -30,8 +30,9 @@ public sealed interface FromNode {
      * @param node this node's number
      * @param fingerprint differs between a cluster and one that is restored from its backup
      * @param map null unless it is newer than the client's
+     * @param version the one that this connection speaks: the cluster's, or the client's newest if that is older
      */
-    record Welcome(int node, long fingerprint, @Nullable ClusterMap map) implements FromNode {}
+    record Welcome(int node, long fingerprint, @Nullable ClusterMap map, int version) implements FromNode {}
 
     /** A newer map. It can come at any time, and always comes before a {@link Redirect} that needs it. */
     record MapChanged(ClusterMap map) implements FromNode {}
@@ -66,7 +67,11 @@ public sealed interface FromNode {
         switch (this) {
             case Refused refused -> out.tag(0).text(refused.cause.name()).text(refused.message);
             case Welcome welcome ->
-                out.tag(1).number(welcome.node).number(welcome.fingerprint).optional(welcome.map, ClusterMap::write);
+                out.tag(1)
+                        .number(welcome.node)
+                        .number(welcome.fingerprint)
+                        .optional(welcome.map, ClusterMap::write)
+                        .number(welcome.version);
             case Packet _ -> throw new AssertionError();
             case Pong(int idleSlowdown) -> out.tag(3).number(idleSlowdown);
             case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
@@ -84,7 +89,7 @@ public sealed interface FromNode {
         }
         return Decoder.whole(packet, in -> switch (in.tag()) {
             case 0 -> new Refused(ClusterMap.constant(Cause.class, in), in.text());
-            case 1 -> new Welcome(in.count(), in.number(), in.optional(ClusterMap::read));
+            case 1 -> new Welcome(in.count(), in.number(), in.optional(ClusterMap::read), in.count());
             case 3 -> new Pong(in.count());
             case 4 -> new Administered(in.number(), in.bytes());
             case 5 -> new MapChanged(ClusterMap.read(in));

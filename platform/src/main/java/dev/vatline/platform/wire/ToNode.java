@@ -2,22 +2,28 @@ package dev.vatline.platform.wire;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
 
 /**
  * What a client says to a node, one to a packet. It sends {@link Hello}, and then waits for {@link FromNode.Welcome}:
  * until its token is accepted, a connection may carry only a few small packets.
  */
 public sealed interface ToNode {
-    /** The version of this protocol, and of the session protocol inside it. */
+    /** Tells these hellos from those of releases that had no {@link Versions}. It never changes again. */
     int VERSION = 5;
 
     /**
-     * Its tag and its first field keep their form in every version.
+     * It keeps its form in every version.
      *
      * @param cluster the name of the cluster that the client expects, or empty for any
      * @param mapVersion of the map that the client has, or zero
+     * @param versions those that the client can speak
      */
-    record Hello(int version, String cluster, String token, long mapVersion) implements ToNode {
+    record Hello(int version, String cluster, String token, long mapVersion, Versions versions) implements ToNode {
+        public Hello(int version, String cluster, String token, long mapVersion) {
+            this(version, cluster, token, mapVersion, Versions.OF_RELEASE);
+        }
+
         @Override
         public String toString() {
             return "Hello[version=" + version + ", cluster=" + cluster + "]";
@@ -49,6 +55,8 @@ public sealed interface ToNode {
                         .text(hello.cluster)
                         .text(hello.token)
                         .number(hello.mapVersion)
+                        .number(hello.versions.oldest())
+                        .number(hello.versions.newest())
                         .finish();
             case Attach(int kernel) -> new Encoder().tag(1).number(kernel).finish();
             case Packet(byte[] bytes) -> Tagged.wrap(2, bytes);
@@ -69,7 +77,7 @@ public sealed interface ToNode {
             return new Hello(version, "", "", 0);
         }
         return Decoder.whole(packet, in -> switch (in.tag()) {
-            case 0 -> new Hello(in.count(), in.text(), in.text(), in.number());
+            case 0 -> new Hello(in.count(), in.text(), in.text(), in.number(), new Versions(in.count(), in.count()));
             case 1 -> new Attach(in.count());
             case 3 -> new Ping();
             case 4 -> new Administer(in.number(), in.bytes());

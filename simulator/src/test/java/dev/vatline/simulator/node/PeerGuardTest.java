@@ -2,7 +2,6 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.peer.Incarnation;
 import dev.vatline.node.peer.Lane;
@@ -77,8 +76,7 @@ class PeerGuardTest {
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
         assertRefused(
                 "west-0",
-                new PeerMessage.CheckIn(
-                        List.of(), new byte[0], new byte[0], false, LoadReport.NONE, ClusterVersion.SUPPORTED),
+                new PeerMessage.CheckIn(List.of(), new byte[0], new byte[0], false, LoadReport.NONE),
                 "not a hello");
     }
 

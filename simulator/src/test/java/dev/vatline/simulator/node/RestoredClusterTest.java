@@ -2,6 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Peer;
@@ -38,7 +39,7 @@ class RestoredClusterTest {
                 _ -> new Connection.Listener() {
                     @Override
                     public void received(Connection connection, byte[] packet) {
-                        connection.send(new FromNode.Welcome(0, fingerprint, null).encode());
+                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.FIRST).encode());
                     }
 
                     @Override

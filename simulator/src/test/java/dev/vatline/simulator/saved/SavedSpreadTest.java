@@ -3,6 +3,7 @@ package dev.vatline.simulator.saved;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.frame.Call;
@@ -10,7 +11,6 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.FrameScan;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.backup.Restore;
@@ -77,7 +77,7 @@ class SavedSpreadTest {
     void exportsOldRowsThatThisReleaseCopiedFromAStoppedKernel(@TempDir Path copy) throws IOException {
         SavedFolders.copy("format-3-backup", copy);
         byte[] manifest = Files.readAllBytes(copy.resolve("manifest"));
-        manifest["vatline backup\n".length() + 1] = Store.VERSION;
+        manifest["vatline backup\n".length() + 1] = Versions.FIRST;
         int digested = manifest.length - 32;
         ByteBuffer.wrap(manifest).put(digested, Tokens.sha256(Arrays.copyOf(manifest, digested)));
         Files.write(copy.resolve("manifest-stopped"), manifest);

@@ -1,0 +1,23 @@
+package dev.vatline.base;
+
+/**
+ * The cluster versions that a release has. One number covers every packet and every stored format.
+ *
+ * <p>A node reads the forms of all its versions, and writes only those of its cluster's. So two releases that share a version
+ * can serve together. journal/rolling-upgrades.md says how to add one.
+ */
+public record Versions(int oldest, int newest) {
+    /** Earlier releases had none, and their data is migrated to this one. */
+    public static final int FIRST = 4;
+
+    public static final Versions OF_RELEASE = new Versions(4, 4);
+
+    public boolean has(int version) {
+        return oldest <= version && version <= newest;
+    }
+
+    @Override
+    public String toString() {
+        return oldest == newest ? "only version " + oldest : "only versions " + oldest + " to " + newest;
+    }
+}

@@ -1,0 +1,40 @@
+package dev.vatline.node.migration;
+
+import dev.vatline.base.Versions;
+import dev.vatline.node.drive.KernelDriver;
+
+/** Brings a kernel to its cluster's version while it serves. Each step goes in one of its batches, and the next waits for that to commit. */
+public final class ServingMigration {
+    private final GroupMigrator migrator;
+    private final KernelDriver driver;
+    private int begunVersion = Versions.OF_RELEASE.oldest();
+    private int reachedVersion = begunVersion;
+
+    public ServingMigration(GroupMigrator migrator, KernelDriver driver) {
+        this.migrator = migrator;
+        this.driver = driver;
+    }
+
+    public void follow(int clusterVersion) {
+        if (clusterVersion > begunVersion) {
+            begunVersion = clusterVersion;
+            driver.tell(kernel -> kernel.raiseVersion(clusterVersion));
+            advance();
+        }
+    }
+
+    /** The version whose migrations have all committed. */
+    public int reachedVersion() {
+        return reachedVersion;
+    }
+
+    private void advance() {
+        driver.change(migrator::stepBeside, isDone -> {
+            if (isDone) {
+                reachedVersion = begunVersion;
+            } else {
+                advance();
+            }
+        });
+    }
+}

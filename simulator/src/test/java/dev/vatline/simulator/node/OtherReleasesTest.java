@@ -1,0 +1,115 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Versions;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.peer.Incarnation;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.Peer;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What this release says to the hellos of later ones. {@code RollingUpgradeIT} runs it beside a real one. */
+class OtherReleasesTest {
+    private static final int OWN = Versions.OF_RELEASE.newest();
+    private static final Versions NEXT = new Versions(OWN, OWN + 1);
+    private static final Versions AFTER_NEXT = new Versions(OWN + 1, OWN + 2);
+
+    private final World world = World.plan().regions("east").start();
+
+    @Test
+    void aNodeOfTheNextReleaseIsAdmitted() {
+        Probe probe = node(NEXT, charter().version());
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(probe.isClosed()).isFalse();
+    }
+
+    @Test
+    void aNodeTwoReleasesAheadIsRefused() {
+        Charter before = charter();
+
+        assertThat(PeerMessage.decode(node(AFTER_NEXT, 1).lastWords()))
+                .isEqualTo(new PeerMessage.Refused(
+                        "the cluster is at version %d, but east-1 is at version %d and its release has %s"
+                                .formatted(OWN, OWN + 1, AFTER_NEXT)));
+        assertThat(charter()).isEqualTo(before);
+    }
+
+    @Test
+    void aCharterOfALaterVersionIsNotAdopted() {
+        Charter before = charter();
+        Probe probe = node(AFTER_NEXT, before.version() + 1).send(new byte[] {-1});
+        world.run(Duration.ofMillis(100));
+        probe.send(
+                new PeerMessage.CharterCopy(before.withClusterVersion(OWN + 1).encode()).encode());
+
+        assertThat(PeerMessage.decode(probe.lastWords())).isInstanceOf(PeerMessage.Fetch.class);
+        assertThat(charter()).isEqualTo(before);
+    }
+
+    @Test
+    void aClientOfTheNextReleaseIsToldToSpeakTheClustersVersion() {
+        Probe probe = client(NEXT);
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(((FromNode.Welcome) probe.last()).version()).isEqualTo(OWN);
+    }
+
+    @Test
+    void aClientTwoReleasesAheadIsRefused() {
+        FromNode.Refused refusal = client(AFTER_NEXT).refusal();
+
+        assertThat(refusal.cause()).isEqualTo(FromNode.Cause.VERSION);
+        assertThat(refusal.message()).contains(AFTER_NEXT + ", and the cluster is at version " + OWN);
+    }
+
+    @Test
+    void theVersionNeitherFallsNorPassesAnyNode() {
+        Operator operator = new Operator(world, "east");
+
+        assertThat(operator.ask(raise(OWN))).isEqualTo(new AdminReply.Done());
+        assertThat(operator.ask(raise(OWN - 1))).asString().contains("never falls");
+        assertThat(operator.ask(raise(OWN + 1))).asString().contains("without version " + (OWN + 1) + ": east-0");
+        assertThat(charter().clusterVersion()).isEqualTo(OWN);
+    }
+
+    private static AdminRequest raise(int version) {
+        return new AdminRequest.Amend(new Amendment.Raise(version));
+    }
+
+    private Charter charter() {
+        return world.node("east-0").charter();
+    }
+
+    private Probe client(Versions versions) {
+        return new Probe(world, "east-0", new Peer.Client())
+                .send(new ToNode.Hello(ToNode.VERSION, "", World.TOKEN, 0, versions).encode());
+    }
+
+    private Probe node(Versions versions, long charterVersion) {
+        var process = new Incarnation(world.node("east-1").incarnation(), Incarnation.UNKNOWN, List.of());
+        var hello = new PeerMessage.Hello(
+                PeerMessage.VERSION,
+                charter().fingerprint(),
+                charter().map().cluster(),
+                "east-0",
+                charterVersion,
+                5,
+                Lane.LINKS,
+                process,
+                Incarnation.UNKNOWN,
+                versions,
+                versions.oldest());
+        return new Probe(world, "east-0", new Peer.Node("east-1")).send(hello.encode());
+    }
+}
