@@ -41,7 +41,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Resident rows](resident-rows.md) | Keeping waiting promises out of RocksDB, logging patches, and choosing the collector |
 | [Packed pages](packed-pages.md) | Making resident rows a third of their size, and why one saturated kernel is still slower |
 | [File formats](file-formats.md) | Log segments, checkpoints and backups, byte by byte |
-| [Migrations](migrations.md) | Reading one format, refusing what cannot be migrated, and the cluster version |
+| [Migrations](migrations.md) | Reading one format, and refusing what cannot be migrated |
+| [Rolling upgrades](rolling-upgrades.md) | One version for every format, and how to add the next |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
 | [Founding](founding.md) | Why only `vatline init` founds a cluster |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |

@@ -539,3 +539,8 @@ They [are gone](bug-preview-outlived-its-sender.md), and with them the case of `
 | `sim --abandon --spread`, seed 710179 | A kernel that was added during the loss had one replica on a lost node, and one on a node that the run restarted seconds later. It waited for an `override`, which is the known issue of `SecondFailureTest`. | After 30 s, the run's operator overrides a kernel that reports such a wait. The oracle still demands that it lost nothing. |
 
 One such run still fails: in seed 16 of `sim --nodes 1`, the only node is drained before a client has heard of its heir. The run waits for that client to learn of a revocation, though it has no address left.
+
+## The cluster's version
+
+`ClusterVersionTest.risesOnlyOnceEveryNodeHasItAndThenStays` checked a rise from 3 to 4 that nothing waited for. Older data is now at version 4 at once, and only an operator raises it.
+`OtherReleasesTest`, `RollingUpgradeIT` and the audit's `rolling` check that.

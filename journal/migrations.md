@@ -30,7 +30,7 @@ The first design scanned for each row, so that a step always saw its own writes.
 1. With the last release, save a folder that has the old form. A test's `leaveWork` on a `SavedCluster` writes it. Add its digest to `SavedFoldersTest`.
 2. Give a function to `Migration.ofRows`, and add that at the end of `Migrations.ofKernels`. `StoredGroup.table` keeps the counts of rows, blobs and saved sizes right. New keys need a new space.
 3. Rows also travel: in a moving vat's pages, in outboxes and at gates. `SentFrames` and `ParkedFrames` show how to rewrite those.
-4. A release that adds any raises `Store.VERSION` and the segments' format. Those say that a backup or a folder needs checking.
+4. That is for data from before 0.4.0. A later format needs a [new cluster version](rolling-upgrades.md#adding-a-version).
 
 Migrations borrow the readers of parts that have not changed, such as frames and the map. Before you change one, give the older migrations a copy. The saved folders fail if you forget.
 
@@ -43,13 +43,6 @@ Two small cases became refusals, since a migration would have kept the old code 
 
 - The first release's request to make a vat beside another has no counterpart, and lasts at most a minute.
 - The first two releases' note of lost history speaks of one node's copy. As a row it would also stop a sound copy that replaced it.
-
-## The cluster version
-
-Each check-in says which version its node has. The map's leader raises the cluster's to the least of those, once no node is silent. Release 4 needs a full stop, so nothing waits for that yet.
-A rolling upgrade would run a migration, or send a new message, only from its version on, and would raise that only on an operator's word.
-
-Every first charter has version 4, in later releases too. Founders work theirs out alone, and two charters of one number must not differ.
 
 ## What stays outside the package
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -49,6 +50,19 @@ public final class Cluster {
         restored.up("");
         restored.awaitWhole();
         return restored;
+    }
+
+    /** Builds a made-up later release, with the options of {@code audit/next-release/build}. */
+    public Launcher buildRelease(String name, String... options) {
+        Path home = folder.resolve("releases").resolve(name);
+        ProcessBuilder build = new ProcessBuilder(
+                checkout.resolve("audit/next-release/build").toString(),
+                runningJars().toString(),
+                home.toString());
+        build.command().addAll(List.of(options));
+        build.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Launcher.succeed(build.redirectErrorStream(true));
+        return launcher.at(home.resolve("vatline"));
     }
 
     /** Runs {@code vatline cluster} with these words. */
@@ -177,6 +191,7 @@ public final class Cluster {
         control(delete ? "down --delete" : "down");
         if (delete) {
             Disk.delete(folder.resolve("newcomers"));
+            Disk.delete(folder.resolve("releases"));
         }
     }
 
@@ -198,6 +213,15 @@ public final class Cluster {
                     folder.resolve("cluster/nodes").resolve(name)));
         }
         countKernels();
+    }
+
+    private Path runningJars() {
+        return Pattern.compile("-Djava.library.path=([^\"]+)")
+                .matcher(Disk.read(folder.resolve("cluster/java.options")))
+                .results()
+                .map(found -> Path.of(found.group(1)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void pointCommands() {

@@ -18,12 +18,37 @@ public final class Launcher {
     public record Reply(int exitCode, String output) {}
 
     private final Path script;
-    private final ChangeRecord changes = new ChangeRecord();
-    private final Map<String, String> environment = new ConcurrentHashMap<>();
+    private final ChangeRecord changes;
+    private final Map<String, String> environment;
 
     Launcher(Path script, Path state) {
-        this.script = script;
+        this(script, new ChangeRecord(), new ConcurrentHashMap<>());
         set("VATLINE_STATE", state);
+    }
+
+    private Launcher(Path script, ChangeRecord changes, Map<String, String> environment) {
+        this.script = script;
+        this.changes = changes;
+        this.environment = environment;
+    }
+
+    /** Another release's launcher, for the same cluster. */
+    Launcher at(Path other) {
+        return new Launcher(other, changes, environment);
+    }
+
+    /** Runs a node as an operator would, and records its process where {@code vatline cluster} finds it. */
+    public Process start(Node node) {
+        try {
+            Process started = command("node", node.configuration())
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                            node.folder().resolve("node.log").toFile()))
+                    .start();
+            Disk.write(node.folder().resolve("pid"), Long.toString(started.pid()));
+            return started;
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     /** Returns what the command printed, and throws if it failed. */

@@ -2,7 +2,6 @@ package dev.vatline.audit.cluster;
 
 import dev.vatline.platform.Processes;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -58,18 +57,8 @@ public final class Newcomer {
 
     /** Does nothing if it is running. */
     public void start() {
-        if (node.process().isPresent()) {
-            return;
-        }
-        try {
-            Process started = launcher.command("node", node.configuration())
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                            node.folder().resolve("node.log").toFile()))
-                    .start();
-            process = started;
-            Disk.write(node.folder().resolve("pid"), Long.toString(started.pid()));
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
+        if (node.process().isEmpty()) {
+            process = launcher.start(node);
         }
     }
 

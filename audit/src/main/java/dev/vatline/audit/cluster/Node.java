@@ -1,6 +1,7 @@
 package dev.vatline.audit.cluster;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** One node of a cluster, with the folder that has its configuration, log and data. */
@@ -14,6 +15,14 @@ public record Node(String name, String region, String address, String web, Path 
 
     public String log() {
         return Disk.read(folder.resolve("node.log"));
+    }
+
+    /** The name, size and time of each of its data files. */
+    public List<String> dataFiles() {
+        return Disk.files(data()).stream()
+                .map(Path::toFile)
+                .map(file -> file + " " + file.length() + " " + file.lastModified())
+                .toList();
     }
 
     Path configuration() {

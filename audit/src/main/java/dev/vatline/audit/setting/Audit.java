@@ -25,6 +25,7 @@ public final class Audit {
             new Membership(),
             new ForgottenPasts(),
             new FewerKernels(),
+            new Rolling(),
             new Backups(),
             new Backlog(),
             new LargeValues(),

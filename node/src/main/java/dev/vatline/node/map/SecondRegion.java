@@ -89,6 +89,7 @@ final class SecondRegion {
                     Amendment.Place _,
                     Amendment.Retire _,
                     Amendment.Keep _,
+                    Amendment.Raise _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _ -> false;
