@@ -39,6 +39,7 @@ import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
 import dev.vatline.cli.sim.SimCommand;
 import dev.vatline.node.telemetry.Version;
+import dev.vatline.platform.netty.HostNames;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -100,6 +101,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HostNames.keepAnswersBriefly();
         String encoding = System.getProperty("sun.jnu.encoding");
         if (!"UTF-8".equals(encoding) && String.join("", arguments).contains("\uFFFD")) {
             System.err.println("vatline: an argument is not text in " + encoding + ": set LC_ALL to a UTF-8 locale");

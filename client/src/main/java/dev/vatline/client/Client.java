@@ -63,6 +63,7 @@ public final class Client implements Directory, AutoCloseable {
      *     ClientOptions#patience patience}
      */
     public static Client connect(ClientOptions options) {
+        NettyVersion.require(Client.class.getClassLoader());
         Client client = new Client(options, RealThreads.environment(options));
         client.lifecycle.limitStart();
         try {

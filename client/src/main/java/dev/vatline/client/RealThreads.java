@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.inject.Injection;
+import dev.vatline.platform.netty.HostNames;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -34,6 +35,7 @@ final class RealThreads implements Environment.Threads {
         if (authority == null) {
             throw new IllegalArgumentException("a client needs the file of the cluster's certificate authority");
         }
+        HostNames.keepAnswersBriefly();
         Tls tls = Tls.forClient(authority);
         Path conditions = options.conditions();
         Dialer dialer = conditions == null

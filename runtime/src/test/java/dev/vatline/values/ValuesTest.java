@@ -138,6 +138,11 @@ class ValuesTest {
     private final Scope scope = bench.scope();
 
     @Test
+    void aLongTextIsCutBetweenCharacters() {
+        assertThat(Outcomes.shorten("a\uD842\uDFB7\uD842\uDFB7", 4)).isEqualTo("a\uD842\uDFB7...");
+    }
+
+    @Test
     void simpleValuesComeBackEqual() {
         assertRoundTrip(new Simple(
                 true,
@@ -262,6 +267,7 @@ class ValuesTest {
     void nothingIsCoerced() {
         assertRefused("5", Long.class, "expected a whole number, but got a string");
         assertRefused(1.5, long.class, "but got a fraction");
+        assertRefused(3e22, long.class, "does not fit");
         assertRefused(0.1, BigDecimal.class, "expected an exact decimal");
         assertRefused(1L << 40, int.class, "does not fit");
         assertRefused(BigInteger.TWO.pow(63), long.class, "does not fit");

@@ -60,7 +60,9 @@ public final class Outcomes {
 
     /** Text for people. Half of a surrogate pair becomes a question mark, so that a failure can always be saved. */
     public static String shorten(String text, int chars) {
-        String start = text.length() <= chars ? text : text.substring(0, chars) + "...";
+        String start = text.length() <= chars
+                ? text
+                : text.substring(0, Character.isLowSurrogate(text.charAt(chars)) ? chars - 1 : chars) + "...";
         return new String(start.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
     }
 }

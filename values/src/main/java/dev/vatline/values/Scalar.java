@@ -147,6 +147,10 @@ public enum Scalar implements Shape {
     }
 
     private long whole(ValueReader in) {
+        // JavaScript writes a large whole number with an exponent.
+        if (in.token() == ItemKind.FRACTION && Math.abs(in.cbor().number().doubleValue()) > 0x1p63) {
+            throw doesNotFit();
+        }
         in.expect(ItemKind.WHOLE, "a whole number");
         if (!in.cbor().fitsLong()) {
             throw doesNotFit();

@@ -9,6 +9,7 @@ import dev.vatline.node.backup.RestoreRules;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -144,9 +144,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static void requireEmpty(NodeConfig node) {
         if (Files.isDirectory(node.data())) {
-            try (Stream<Path> entries = Files.list(node.data())) {
-                // A file system of its own has this from the start.
-                if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+            try {
+                if (!PrivateFiles.isEmpty(node.data())) {
                     throw new IllegalStateException(node.data() + ", the data folder of " + node.name()
                             + ", is not empty. A restore replaces nothing: move it aside first");
                 }

@@ -257,6 +257,8 @@ class WebPortIT {
                 .contains("401");
         assertThat(status("POST /call HTTP/1.1\r\n" + bearer + large)).contains("413");
         assertThat(status("GET /rpc HTTP/1.1\r\n" + bearer + "\r\n")).contains("426");
+        assertThat(status("GET http://localhost/healthz HTTP/1.1\r\nConnection: close\r\n\r\n"))
+                .contains("200");
         assertThat(status("GET /call HTTP/1.1\r\n\r\n")).contains("405");
         assertThat(status("GET /no/such/thing HTTP/1.1\r\n\r\n")).contains("404");
         assertThat(status("GET /%zz HTTP/1.1\r\n\r\n")).contains("400");

@@ -1,5 +1,6 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.platform.FileHandles;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
@@ -30,6 +31,8 @@ final class JvmMetrics {
                                 .orElse(Duration.ZERO)
                                 .toNanos()
                         / 1_000);
+        out.gauge("process_open_fds", "Open files and sockets.").add(FileHandles.open());
+        out.gauge("process_max_fds", "How many files and sockets may be open.").add(FileHandles.LIMIT);
         out.gauge("process_start_time_seconds", "When the process started, since the epoch.")
                 .addSeconds(ManagementFactory.getRuntimeMXBean().getStartTime() * 1_000);
     }

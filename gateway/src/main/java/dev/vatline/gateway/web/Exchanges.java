@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -167,13 +168,18 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
     private static QueryStringDecoder target(HttpRequest head) {
         try {
-            var target = new QueryStringDecoder(head.uri());
+            // RFC 9112 has servers accept a whole URL too.
+            var target = head.uri().startsWith("/")
+                    ? new QueryStringDecoder(head.uri())
+                    : new QueryStringDecoder(URI.create(head.uri()));
             var _ = target.path();
             var _ = target.parameters();
             return target;
         } catch (IllegalArgumentException malformed) {
             throw new Rejection(
-                    400, "BadRequest", "the address has a % that is not followed by two hexadecimal digits");
+                    400,
+                    "BadRequest",
+                    "the address is malformed, or has a % that is not followed by two hexadecimal digits");
         }
     }
 

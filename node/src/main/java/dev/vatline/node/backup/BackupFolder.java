@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A backup's files while they are written: {@code kernel-N} for each kernel, and then {@code manifest}. */
 final class BackupFolder {
@@ -35,10 +34,8 @@ final class BackupFolder {
     static BackupFolder create(Path path) {
         try {
             PrivateFiles.createFolder(path);
-            try (Stream<Path> entries = Files.list(path)) {
-                if (entries.findAny().isPresent()) {
-                    throw new BackupException(path + " is not empty: each backup needs a folder of its own");
-                }
+            if (!PrivateFiles.isEmpty(path)) {
+                throw new BackupException(path + " is not empty: each backup needs a folder of its own");
             }
             return new BackupFolder(path, withAncestors(path.toRealPath()));
         } catch (IOException e) {

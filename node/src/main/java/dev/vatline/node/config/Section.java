@@ -22,6 +22,7 @@ import org.tomlj.TomlTable;
 final class Section {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h|d)");
 
+    private static final Pattern VARIABLE = Pattern.compile("\\$\\{(\\w+)}");
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6}) ?([KMGT])iB", Pattern.CASE_INSENSITIVE);
 
     private final Path file;
@@ -69,8 +70,15 @@ final class Section {
         return sections;
     }
 
+    /** Has the environment's value in place of each {@code ${NAME}}, so that many nodes can share one file. */
     String text(String key) {
-        return value(key, String.class, "text in quotes");
+        return VARIABLE.matcher(value(key, String.class, "text in quotes")).replaceAll(variable -> {
+            String value = System.getenv(variable.group(1));
+            if (value == null || value.isEmpty()) {
+                throw mistake(key, "needs the environment variable " + variable.group(1) + ", which is not set");
+            }
+            return Matcher.quoteReplacement(value);
+        });
     }
 
     String label(String key) {

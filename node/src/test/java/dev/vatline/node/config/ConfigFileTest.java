@@ -66,6 +66,14 @@ class ConfigFileTest {
     }
 
     @Test
+    void takesTextFromTheEnvironment() throws IOException {
+        assertThat(read(SAMPLE.replace("data = \"data", "data = \"of${PATH}")).data())
+                .isEqualTo(folder.resolve("of" + System.getenv("PATH")).normalize());
+        assertThatThrownBy(() -> read(SAMPLE.replaceFirst("eu-2", "\\${NO_SUCH_NAME}")))
+                .hasMessageContaining(":1: name needs the environment variable NO_SUCH_NAME");
+    }
+
+    @Test
     void securesTheWebPortUnlessToldNotTo() throws IOException {
         assertThat(read(SAMPLE).web().identity().key()).isEqualTo(folder.resolve("some.pem"));
         assertThat(read(SAMPLE + "tls = false").web().identity()).isNull();

@@ -3,6 +3,7 @@ package dev.vatline.platform.netty;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.FileHandles;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.Precedence;
@@ -11,11 +12,15 @@ import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandler;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: TCP with TLS 1.3, on {@link NettyLoop}s. It has no threads of its own, and any loop may use it. */
@@ -25,6 +30,7 @@ public final class NettyNetwork implements Network {
     private final Tls tls;
     private final @Nullable Injection injection;
     private final @Nullable NettyLoop handshakes;
+    private final Function<String, List<InetAddress>> names;
 
     public NettyNetwork(Tls tls) {
         this(tls, null);
@@ -37,6 +43,15 @@ public final class NettyNetwork implements Network {
 
     /** With a loop for handshakes, a connection reaches its own loop only when it is ready for packets. */
     public NettyNetwork(Tls tls, @Nullable Injection injection, @Nullable NettyLoop handshakes) {
+        this(tls, injection, handshakes, HostNames::addressesOf);
+    }
+
+    NettyNetwork(
+            Tls tls,
+            @Nullable Injection injection,
+            @Nullable NettyLoop handshakes,
+            Function<String, List<InetAddress>> names) {
+        this.names = names;
         this.handshakes = handshakes;
         this.tls = tls;
         this.injection = injection;
@@ -52,7 +67,7 @@ public final class NettyNetwork implements Network {
 
     /** Listens for another protocol. The taker gets each socket on the loop, before it is registered with any. */
     public static Port listenForSockets(Address address, NettyLoop loop, Consumer<Channel> taker) {
-        return new NettyPort(loop, taker).bind(address);
+        return new NettyPort(loop, FileHandles.LIMIT / 2, taker).bind(address);
     }
 
     @Override
@@ -65,9 +80,10 @@ public final class NettyNetwork implements Network {
         NettyLoop home = NettyLoop.of(loop);
         NettyLoop owner = Objects.requireNonNullElse(handshakes, home);
         var connection = new NettyConnection(owner, home, listener);
-        var resolved = new AtomicReference<InetSocketAddress>();
-        Runnable resolve = () -> resolved.set(new InetSocketAddress(address.host(), address.port()));
-        Runnable connect = () -> connect(connection, precedence, owner, address, resolved.get());
+        var resolved = new AtomicReference<List<InetAddress>>(List.of());
+        Runnable resolve = () -> resolved.set(names.apply(address.host()));
+        Runnable connect =
+                () -> connect(connection, precedence, owner, address, Objects.requireNonNull(resolved.get()));
         if (NetUtil.isValidIpV4Address(address.host())) {
             resolve.run();
             owner.execute(connect);
@@ -82,11 +98,11 @@ public final class NettyNetwork implements Network {
             Precedence precedence,
             NettyLoop loop,
             Address address,
-            @Nullable InetSocketAddress remote) {
+            List<InetAddress> untried) {
         if (connection.hasEnded()) {
             return;
         }
-        if (remote == null || remote.isUnresolved()) {
+        if (untried.isEmpty()) {
             connection.abort("no such host: " + address.host());
             return;
         }
@@ -102,17 +118,23 @@ public final class NettyNetwork implements Network {
         if (injection != null) {
             channel.pipeline().addLast(new InjectedLink(injection, address, Sockets.UNACKNOWLEDGED_MILLIS));
         }
-        channel.pipeline().addLast(tls.dialling(channel.alloc(), precedence), connection.attach(channel));
+        ChannelHandler events = connection.attach(channel);
+        channel.pipeline().addLast(tls.dialling(channel.alloc(), precedence), events);
         loop.eventLoop().register(channel).addListener(registered -> {
             if (!registered.isSuccess()) {
                 connection.abort(Reasons.of(registered.cause()));
                 return;
             }
-            channel.connect(remote).addListener(connected -> {
-                if (!connected.isSuccess()) {
-                    connection.abort(Reasons.of(connected.cause()));
-                }
-            });
+            channel.connect(new InetSocketAddress(untried.getFirst(), address.port()))
+                    .addListener(connected -> {
+                        if (!connected.isSuccess() && untried.size() > 1) {
+                            channel.pipeline().remove(events);
+                            var _ = channel.close();
+                            connect(connection, precedence, loop, address, untried.subList(1, untried.size()));
+                        } else if (!connected.isSuccess()) {
+                            connection.abort(Reasons.of(connected.cause()));
+                        }
+                    });
         });
     }
 }

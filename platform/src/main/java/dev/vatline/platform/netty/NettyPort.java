@@ -2,6 +2,7 @@ package dev.vatline.platform.netty;
 
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.FileHandles;
 import dev.vatline.platform.HandshakeQueue;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.tls.Tls;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +25,19 @@ import org.slf4j.LoggerFactory;
 final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Port {
     private static final Logger LOG = LoggerFactory.getLogger(NettyPort.class);
 
+    /** Of all ports. Those leave a quarter of the process's handles for its files and dials, so no caller can stop a replica. */
+    private static final AtomicInteger ACCEPTED = new AtomicInteger();
+
+    private final long mostAccepted;
     private final Channel socket = Sockets.listening();
     private final NettyLoop loop;
     private final Consumer<Channel> taker;
+    private boolean isFull;
 
     /** Accepts and shakes hands on one loop, and gives each connection to the acceptor on another, or on the same. */
     static NettyPort secure(Tls tls, NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
         HandshakeQueue queue = new HandshakeQueue(handshakes);
-        return new NettyPort(handshakes, channel -> {
+        return new NettyPort(handshakes, FileHandles.LIMIT / 4 * 3, channel -> {
             var connection = new AcceptedConnection(handshakes, home, acceptor, strangers);
             strangers.add(connection);
             channel.pipeline().addLast(new HandshakeTurn(tls, queue), connection.attach(channel));
@@ -38,7 +45,8 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
         });
     }
 
-    NettyPort(NettyLoop loop, Consumer<Channel> taker) {
+    NettyPort(NettyLoop loop, long mostAccepted, Consumer<Channel> taker) {
+        this.mostAccepted = mostAccepted;
         this.loop = loop;
         this.taker = taker;
     }
@@ -61,6 +69,19 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
+        if (ACCEPTED.get() >= mostAccepted) {
+            channel.unsafe().closeForcibly();
+            if (!isFull) {
+                LOG.warn(
+                        "Refusing connections on {}, to keep file handles for storage: raise the limit of {}",
+                        socket.localAddress(),
+                        FileHandles.LIMIT);
+            }
+            isFull = true;
+            return;
+        }
+        isFull &= ACCEPTED.incrementAndGet() > mostAccepted / 2;
+        channel.closeFuture().addListener(_ -> ACCEPTED.decrementAndGet());
         Sockets.tune(channel);
         taker.accept(channel);
     }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.platform.Accepted;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Peer;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +63,26 @@ class NettyNetworkTest extends TwoNodes {
         listen(collecting());
         assertThatThrownBy(() -> dial(ann).send(new byte[Connection.PACKET_BYTES + 1]))
                 .hasMessageContaining("over the limit");
+    }
+
+    @Test
+    void eachAddressOfANameIsTried() throws Exception {
+        listen(collecting());
+        List<InetAddress> both = List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral(address.host()));
+        new NettyNetwork(ann, null, handshakes, _ -> both)
+                .dial(new Address("bob.test", address.port()), annLoop, annHeard)
+                .send(numbered(5, 4));
+        assertThat(numberOf(arrival().inbox().next())).isEqualTo(5);
+    }
+
+    @Test
+    void aPortWithNoHandlesToSpareClosesNewcomers() throws Exception {
+        var taken = new AtomicInteger();
+        new NettyPort(bobLoop, 0, _ -> taken.incrementAndGet()).bind(address);
+        try (var socket = new Socket(InetAddress.ofLiteral(address.host()), address.port())) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(taken).hasValue(0);
     }
 
     @Test

@@ -277,6 +277,15 @@ class RestoreTest {
     }
 
     @Test
+    void aBackupCanGoInTheRootOfANewVolume() throws IOException {
+        Path volume = folder.resolve("volume");
+        Files.createDirectories(volume.resolve("lost+found"));
+
+        assertThat(Backups.take(plan().start(), volume).folder().resolve("manifest"))
+                .exists();
+    }
+
+    @Test
     void everyChangedByteAndEveryMissingEndIsRefused() throws IOException {
         Backups.take(world, folder);
         for (String name : List.of("manifest", "kernel-2")) {
