@@ -544,3 +544,6 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 
 `ClusterVersionTest.risesOnlyOnceEveryNodeHasItAndThenStays` checked a rise from 3 to 4 that nothing waited for. Older data is now at version 4 at once, and only an operator raises it.
 `OtherReleasesTest`, `RollingUpgradeIT` and the audit's `rolling` check that.
+## Faults that no longer delay a commit
+
+`FailoverTest.aLeaderWhoseDiskStallsHandsOver` took its commit for the sign of the handover. The commit must now come within 0.1 s, and the handover within the same 2 s as before.

@@ -14,19 +14,19 @@ public interface Leadership {
 
     /**
      * Appends the writes since the last call as one batch, and returns at once. Runs {@code then} on the loop when that
-     * batch and all before it have been synced by a majority. With no writes, it only waits for earlier batches.
+     * batch and all before it have been synced by a majority, which need not include this replica. With no writes, it only waits for earlier batches.
      */
     void commit(Runnable then);
 
     /** Whether the voters are in several regions, so that a commit takes a round trip between two. */
     boolean isSpread();
 
-    /** Whether a follower in another region answers, and has synced all that has committed. */
+    /** Whether a follower in another region answers, and it and this replica have synced all that has committed. */
     default boolean hasCopyElsewhere() {
         return false;
     }
 
-    /** Whether each of these followers has synced all that has committed. */
+    /** Whether this replica and each of these followers have synced all that has committed. */
     default boolean isCopiedTo(List<Integer> followers) {
         return false;
     }

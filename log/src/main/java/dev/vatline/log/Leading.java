@@ -93,7 +93,7 @@ final class Leading implements Leadership, Rows {
         if (!parts.isEmpty()) {
             commits++;
             freezeIfDue();
-        } else if (lastIndex() <= writer.commitIndex()) {
+        } else if (lastIndex() <= releasedIndex()) {
             scope.execute(this::release);
         }
         if (releases.endBatch(lastIndex()) || !parts.isEmpty()) {
@@ -108,16 +108,18 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public boolean hasCopyElsewhere() {
-        return leader.followers().stream()
-                .filter(follower -> isElsewhere.test(follower.member()) && !follower.isSilent())
-                .anyMatch(follower -> follower.syncedIndex() >= writer.commitIndex());
+        return writer.syncedIndex() >= leader.commitIndex()
+                && leader.followers().stream()
+                        .filter(follower -> isElsewhere.test(follower.member()) && !follower.isSilent())
+                        .anyMatch(follower -> follower.syncedIndex() >= leader.commitIndex());
     }
 
     @Override
     public boolean isCopiedTo(List<Integer> followers) {
-        return followers.stream()
-                .map(leader::follower)
-                .allMatch(follower -> follower != null && follower.syncedIndex() >= writer.commitIndex());
+        return writer.syncedIndex() >= leader.commitIndex()
+                && followers.stream()
+                        .map(leader::follower)
+                        .allMatch(follower -> follower != null && follower.syncedIndex() >= leader.commitIndex());
     }
 
     @Override
@@ -232,6 +234,11 @@ final class Leading implements Leadership, Rows {
         return commits;
     }
 
+    /** How far callbacks may run. They do not wait for this replica's disk, unless too much is in memory for it. */
+    long releasedIndex() {
+        return writer.unwrittenBytes() < backlogBytes ? leader.commitIndex() : writer.commitIndex();
+    }
+
     /** Whether every batch is in the log, so that an entry of another kind may come next. */
     boolean isProposed() {
         return unproposed.isEmpty();
@@ -256,7 +263,7 @@ final class Leading implements Leadership, Rows {
         while (!hasEnded
                 && !scope.hasEnded()
                 && !waiters.isEmpty()
-                && waiters.getFirst().index <= writer.commitIndex()
+                && waiters.getFirst().index <= releasedIndex()
                 && (waiters.size() > 1 || !store.isFull())) {
             Waiter waiter = waiters.remove();
             waitingBytes -= waiter.bytes;

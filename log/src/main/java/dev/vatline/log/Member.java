@@ -72,6 +72,7 @@ final class Member {
     private long neededAfter;
 
     private long earlierCommits;
+    private long answers;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
     private boolean isApplyScheduled;
@@ -311,6 +312,7 @@ final class Member {
      */
     private void reply(int member, Ask ask) {
         releases.distrust(member);
+        answers++;
         if (term == null && writer.unfinishedWriteNanos() > HUNG_DISK_NANOS) {
             context.peers().send(member, answer(ask.nonce(), writer.syncedIndex()));
         } else {
@@ -454,6 +456,7 @@ final class Member {
     private Readiness readiness() {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
         long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
-        return new Readiness(canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis);
+        return new Readiness(
+                canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis, answers);
     }
 }

@@ -24,6 +24,9 @@ final class Term {
     /** A leader whose entries have waited this long says so. */
     private static final long STUCK_TICKS = TimeUnit.SECONDS.toNanos(5) / Timing.TICK_NANOS;
 
+    /** While its own write takes longer than this, a leader counts on every follower. */
+    private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final int self;
     private final DesiredMembers desired;
     private final FollowerFeed.Source source;
@@ -51,7 +54,7 @@ final class Term {
         this.writer = source.writer();
         releases = new ReleaseSender(self, leader, writer, source.peers(), desired);
         absentFounder = new AbsentFounder(desired, leader, writer);
-        leader.setElsewhere(member -> !isGathering && !goesOnAlone() && desired.areApart(self, member));
+        leader.setApart((one, other) -> !isGathering && !goesOnAlone() && desired.areApart(one, other));
     }
 
     int number() {
@@ -100,10 +103,10 @@ final class Term {
 
     void tick() {
         aloneTicks = desired.mayCommitInOneRegion() && !isFollowedElsewhere() ? aloneTicks + 1 : 0;
-        boolean isWaiting = writer.commitIndex() == lastCommitIndex
+        boolean isWaiting = commitIndex() == lastCommitIndex
                 && lastCommitIndex < writer.log().lastIndex();
         stuckTicks = isWaiting ? stuckTicks + 1 : 0;
-        lastCommitIndex = writer.commitIndex();
+        lastCommitIndex = commitIndex();
         leader.setNeededAfter(neededAfter());
         feeds.forEach(FollowerFeed::tick);
         releases.tick();
@@ -166,6 +169,10 @@ final class Term {
         }
     }
 
+    private long commitIndex() {
+        return leading == null ? writer.commitIndex() : leading.releasedIndex();
+    }
+
     private boolean goesOnAlone() {
         return aloneTicks >= ALONE_TICKS;
     }
@@ -183,8 +190,9 @@ final class Term {
         writer.flush();
         refreshFeeds();
         Members members = writer.log().members();
+        boolean needsAll = isHandingOver() || writer.latestWriteNanos() > SLOW_WRITE_NANOS;
         for (FollowerFeed feed : feeds) {
-            feed.setUrgent(isHandingOver() || isNeeded(feed, members) || releases.waitsFor(feed.follower()));
+            feed.setUrgent(needsAll || isNeeded(feed, members) || releases.waitsFor(feed.follower()));
         }
         // Sockets are written in this order, and the follower that is ahead is the likelier to answer first.
         for (FollowerFeed feed : feeds) {

@@ -28,6 +28,8 @@ public enum Fault {
     BLACKOUT,
     FULL_DISK,
     FAILED_SYNC,
+    /** Each of a node's syncs takes up to a second longer. */
+    SLOW_DISK,
     /** A node comes back with an empty disk. Where replicas are spread, it is often a whole region that does. */
     DESTROY,
     /** A node comes back with its disk as it was earlier. */

@@ -38,6 +38,7 @@ public final class FaultSchedule {
     private static final Duration SHORTEST = Duration.ofMillis(5);
     private static final Duration LONGEST = Duration.ofSeconds(15);
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
+    private static final Duration SLOWEST_SYNC = Duration.ofSeconds(1);
     private static final Duration WORST_CLOCK_ERROR = Duration.ofDays(5_000);
     private static final Duration LEAST_CLOCK_ERROR = Duration.ofSeconds(10);
     private static final Duration SHORTEST_TWIN = Duration.ofSeconds(2);
@@ -229,6 +230,7 @@ public final class FaultSchedule {
             }
             case FULL_DISK -> during(() -> node.fillDisk(true), () -> node.fillDisk(false));
             case FAILED_SYNC -> during(() -> node.failSyncs(true), () -> node.failSyncs(false));
+            case SLOW_DISK -> during(() -> node.delaySyncs(upTo(SLOWEST_SYNC)), () -> node.delaySyncs(Duration.ZERO));
             case DESTROY -> destroy(node);
             case CORRUPT -> damage(node, SimulatedNode::corruptDisk);
             case OLD_DISK -> {

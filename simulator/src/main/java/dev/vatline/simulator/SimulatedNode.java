@@ -179,6 +179,12 @@ public final class SimulatedNode {
         disk.failSyncs(isFailing);
     }
 
+    /** Makes each of its syncs take this much longer. */
+    public void delaySyncs(Duration delay) {
+        note("has its syncs delayed by " + delay.toMillis() + " ms");
+        disk.delaySyncs(delay.toNanos());
+    }
+
     /** What it would tell an operator of its replicas. Empty while it is down. */
     public List<ReplicaReport> replicas() {
         return node == null ? List.of() : node.replicas();
@@ -212,6 +218,7 @@ public final class SimulatedNode {
         disk.cancelCrash();
         disk.setFull(false);
         disk.failSyncs(false);
+        disk.delaySyncs(0);
         disk.failUnlinks(false);
         disk.readRightly();
         setClockError(Duration.ZERO);

@@ -60,6 +60,7 @@ public final class LogWriter implements Persistence {
     /** The index that will be synced when the write under way ends. */
     private long writingIndex;
 
+    private long unwrittenBytes;
     private long cachedBytes;
     private long syncs;
     private long writeStartNanos;
@@ -121,6 +122,11 @@ public final class LogWriter implements Persistence {
         return commitIndex;
     }
 
+    /** The size of the entries that wait in memory for the next write. */
+    public long unwrittenBytes() {
+        return unwrittenBytes;
+    }
+
     public long syncs() {
         return syncs;
     }
@@ -159,9 +165,10 @@ public final class LogWriter implements Persistence {
         syncedIndex = Math.min(syncedIndex, entry.index() - 1);
         writingIndex = Math.min(writingIndex, entry.index() - 1);
         while (!unwritten.isEmpty() && unwritten.getLast().index() >= entry.index()) {
-            unwritten.removeLast();
+            unwrittenBytes -= unwritten.removeLast().length();
         }
         unwritten.add(entry);
+        unwrittenBytes += entry.length();
     }
 
     @Override
@@ -268,6 +275,7 @@ public final class LogWriter implements Persistence {
         int bytes = 0;
         while (bytes < WRITE_BYTES && !unwritten.isEmpty()) {
             entries.add(unwritten.remove());
+            unwrittenBytes -= entries.getLast().length();
             bytes += LogEntry.OVERHEAD_BYTES + entries.getLast().length();
         }
 

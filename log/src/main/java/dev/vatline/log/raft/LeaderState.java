@@ -8,7 +8,7 @@ import dev.vatline.log.raft.Message.TakeOver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Members change one at a time, so any majority before a change meets any majority after it. A change takes effect
  * when it is appended. It must wait until the last one has committed, and so has an entry of this term: otherwise it
  * could compete with a change that an earlier leader left on another replica.
+ *
+ * <p>Followers can commit an entry that the leader has yet to sync, with one exception. Fay syncs it, says so, and restarts on
+ * an old disk. Gus answers her rejoin check, and only then syncs it. If the leader now lost it too, it and Fay could elect a
+ * log without it. So once a follower has restarted or answered such a check, the entries until then need the leader's copy,
+ * or else commit with a later one.
  */
 public final class LeaderState {
     /** The most entries that a leader should have uncommitted. */
@@ -30,8 +35,12 @@ public final class LeaderState {
     private final long firstIndex;
     private List<FollowerProgress> followers = List.of();
     private List<Integer> guests = List.of();
-    private IntPredicate isElsewhere = _ -> false;
+    private BiPredicate<Integer, Integer> areApart = (_, _) -> false;
     private long commitIndex;
+
+    /** A follower may have forgotten what it said of the entries up to here. */
+    private long doubtedIndex;
+
     private long neededAfter;
     private int lastEpoch;
     private boolean hasEnded;
@@ -81,9 +90,9 @@ public final class LeaderState {
         refreshFollowers();
     }
 
-    /** Names the members in other regions. While one of them votes, nothing commits in this region alone. */
-    public void setElsewhere(IntPredicate members) {
-        isElsewhere = members;
+    /** Says which members are in different regions. While one votes elsewhere, nothing commits in one region alone. */
+    public void setApart(BiPredicate<Integer, Integer> members) {
+        areApart = members;
     }
 
     /** Sets the index after which followers are told to keep their logs, for the sake of others that are behind. */
@@ -123,7 +132,8 @@ public final class LeaderState {
         peers.send(member, new TakeOver(term, log.last()));
     }
 
-    long commitIndex() {
+    /** What a majority has synced. This replica need not be among them. */
+    public long commitIndex() {
         return commitIndex;
     }
 
@@ -148,6 +158,9 @@ public final class LeaderState {
     void receive(int member, Appended appended) {
         FollowerProgress follower = follower(member);
         if (follower != null && appended.matchedIndex() <= log.lastIndex()) {
+            if (appended.readiness().showsRestartSince(follower.readiness())) {
+                doubtedIndex = log.lastIndex();
+            }
             follower.receive(appended);
             advanceCommit();
         }
@@ -166,7 +179,8 @@ public final class LeaderState {
      * its copies would be of no use if this replica's disk were lost.
      */
     void advanceCommit() {
-        long index = Math.min(log.members().majorityIndex(this::syncedIndexOf), indexElsewhere());
+        long index = Math.min(log.members().majorityIndex(this::syncedIndexOf), indexInTwoRegions());
+        index = index > doubtedIndex ? index : Math.min(index, disk.syncedIndex());
         if (index >= Math.max(firstIndex, log.members().index())) {
             commitIndex = Math.max(commitIndex, index);
         }
@@ -189,17 +203,27 @@ public final class LeaderState {
         }
     }
 
-    /** How far another region has the log. During a move, two of three voters can be in this one. */
-    private long indexElsewhere() {
+    /** How far two regions have the log. During a move, two of three voters can be in one. */
+    private long indexInTwoRegions() {
         long index = 0;
         boolean hasVoter = false;
         for (FollowerProgress follower : followers) {
-            if (isElsewhere.test(follower.member())) {
-                index = Math.max(index, follower.syncedIndex());
+            if (areApart.test(self, follower.member())) {
+                index = Math.max(index, Math.min(follower.syncedIndex(), indexApartFrom(follower.member())));
                 hasVoter |= log.members().voters().contains(follower.member());
             }
         }
         return hasVoter ? index : Long.MAX_VALUE;
+    }
+
+    private long indexApartFrom(int member) {
+        long index = disk.syncedIndex();
+        for (FollowerProgress other : followers) {
+            if (other.syncedIndex() > index && areApart.test(member, other.member())) {
+                index = other.syncedIndex();
+            }
+        }
+        return index;
     }
 
     private long syncedIndexOf(int member) {

@@ -35,12 +35,18 @@ public sealed interface Message {
      * @param mapVersion the version of the cluster's map that its node has
      * @param token what a {@link Release} must quote
      * @param syncMillis how long its last sync took
+     * @param answers how often it has answered a rejoin check since it opened
      */
-    record Readiness(boolean canLead, long mapVersion, long token, long syncMillis) {
-        public static final Readiness UNKNOWN = new Readiness(false, 0, 0, 0);
+    record Readiness(boolean canLead, long mapVersion, long token, long syncMillis, long answers) {
+        public static final Readiness UNKNOWN = new Readiness(false, 0, 0, 0, 0);
+
+        /** Whether this follower has restarted, or has answered one that did. */
+        boolean showsRestartSince(Readiness earlier) {
+            return token != earlier.token || answers != earlier.answers;
+        }
     }
 
-    /** The leader has synced a batch of its own term. The follower is to release these packets once it has too. */
+    /** The leader has synced or committed a batch of its own term. The follower is to release these packets once it has too. */
     record Release(LogPosition batch, long token, List<byte[]> packets) implements Message {}
 
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */

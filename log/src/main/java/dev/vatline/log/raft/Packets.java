@@ -37,7 +37,8 @@ public final class Packets {
                         .flag(readiness.canLead())
                         .number(readiness.mapVersion())
                         .number(readiness.token())
-                        .number(readiness.syncMillis());
+                        .number(readiness.syncMillis())
+                        .number(readiness.answers());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case Canvass(int term, Round round, LogPosition last) ->
@@ -85,7 +86,7 @@ public final class Packets {
                         in.count(),
                         index(in),
                         index(in),
-                        new Readiness(in.flag(), in.number(), in.number(), in.amount()));
+                        new Readiness(in.flag(), in.number(), in.number(), in.amount(), in.amount()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case 3 -> new Canvass(in.count(), in.choice(Round.values()), LogPosition.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());

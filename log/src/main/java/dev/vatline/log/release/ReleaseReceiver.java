@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * A follower's side: keeps packets until it has synced their batch. The leader had synced it already, and the two are a
- * majority, so it has then committed.
+ * majority, so it has then committed. Or else it had committed before the leader sent the packets.
  *
  * <p>The leader's copy may be gone by then. Lee syncs a batch, sends it, and restarts on an old disk. Fay answers Lee's
  * rejoin check, and only then reads the batch. Lee could now help elect a replica that lacks it. So Fay gives each leader a

@@ -119,7 +119,7 @@ public final class ReleaseSender {
             if (isDone(errand)) {
                 return true;
             }
-            boolean hasLagged = errand.index <= disk.commitIndex() && ++errand.ticksSinceCommit >= LAG_TICKS;
+            boolean hasLagged = errand.index <= leader.commitIndex() && ++errand.ticksSinceCommit >= LAG_TICKS;
             if (hasLagged) {
                 due.addAll(errand.fallbacks);
             }
@@ -134,9 +134,9 @@ public final class ReleaseSender {
         return members.majority() == 2 && members.voters().contains(member);
     }
 
-    /** The follower counts the leader's copy, so that copy must be on the disk. */
+    /** The follower counts the leader's copy, so that copy must be on the disk, unless the others have committed it. */
     private boolean isSynced(long index) {
-        return index <= disk.syncedIndex();
+        return index <= Math.max(disk.syncedIndex(), leader.commitIndex());
     }
 
     private Errand openErrand(int member) {

@@ -29,6 +29,7 @@ public final class SimulatedDisk {
     private SimulatedFolder root = new SimulatedFolder();
     private long leastSyncNanos = 200_000;
     private long mostSyncNanos = 1_000_000;
+    private long syncDelayNanos;
     private long capacityBytes = UNLIMITED;
     private @Nullable Written lastLogWrite;
     private boolean failingUnlinks;
@@ -50,6 +51,10 @@ public final class SimulatedDisk {
     public void setSyncNanos(long least, long most) {
         leastSyncNanos = least;
         mostSyncNanos = most;
+    }
+
+    public void delaySyncs(long nanos) {
+        syncDelayNanos = nanos;
     }
 
     /** Loses any part of what was not synced: sectors, lengths, and the making, renaming and deleting of files. */
@@ -135,7 +140,10 @@ public final class SimulatedDisk {
     }
 
     long drawSyncNanos() {
-        return leastSyncNanos == mostSyncNanos ? leastSyncNanos : random.nextLong(leastSyncNanos, mostSyncNanos + 1);
+        return syncDelayNanos
+                + (leastSyncNanos == mostSyncNanos
+                        ? leastSyncNanos
+                        : random.nextLong(leastSyncNanos, mostSyncNanos + 1));
     }
 
     RandomGenerator random() {

@@ -67,8 +67,9 @@ final class FailoverTest {
         Group group = Group.started(4, 3, LogTuning.DEFAULT);
         Machine stalled = group.leader();
         stalled.disk.setSyncNanos(30_000_000_000L, 30_000_000_000L);
-        assertThat(group.commit(1)).isLessThan(2000);
-        assertThat(group.leader()).isNotSameAs(stalled);
+        assertThat(group.commit(1)).isLessThan(100);
+        group.run(1900);
+        assertThat(group.leader()).isNotNull().isNotSameAs(stalled);
     }
 
     @Test

@@ -112,7 +112,7 @@ final class Storm {
             chosen.start();
             return;
         }
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
             case 0 -> restartSoon(machine, machine::kill);
             case 1 -> restartSoon(machine, machine::losePower);
             case 2, 3 ->
@@ -148,6 +148,7 @@ final class Storm {
             case 11 -> images.put(machine.id, machine.disk.copy());
             case 12, 13 -> harm(machine);
             case 14 -> moveMember();
+            case 15, 16 -> machine.disk.delaySyncs(random.nextLong(400_000_000));
             default -> machine.replica.wishes().setPreferredLeader(chosen.id);
         }
     }
@@ -284,6 +285,7 @@ final class Storm {
         aim = 0;
         group.run(0);
         group.machines.forEach(machine -> machine.disk.cancelCrash());
+        group.machines.forEach(machine -> machine.disk.delaySyncs(0));
         group.run(4000);
         group.blocked.clear();
         group.loss = 0;
