@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.store.Space;
+import java.util.Map;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
@@ -101,6 +103,9 @@ public interface Kernel {
     BusyShare takeBusyShare();
 
     Census census();
+
+    /** How often this leader has searched each of its tables for a row, which is a measure of what calls cost. */
+    Map<Space, Long> lookups();
 
     /** The kernels that have acknowledged nothing for this long, though frames wait for them. */
     List<Integer> stalledPeers(long leastMillis);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import java.util.Map;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
@@ -265,6 +266,11 @@ final class Machine implements Kernel {
                 store.size(Space.PARKED_TURNS),
                 store.size(Space.STALLED_CALLS) + store.size(Space.STALLED_STEPS),
                 protocol.router.anomalies());
+    }
+
+    @Override
+    public Map<Space, Long> lookups() {
+        return store.lookups();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import java.util.EnumMap;
+import java.util.Map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
@@ -200,6 +202,13 @@ public final class Store {
                 .filter(table -> table.space() == space)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** How often each table has been searched. */
+    public Map<Space, Long> lookups() {
+        Map<Space, Long> all = new EnumMap<>(Space.class);
+        tables.forEach(table -> all.put(table.space(), table.lookups));
+        return all;
     }
 
     public boolean hasChanges() {

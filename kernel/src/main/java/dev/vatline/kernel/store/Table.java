@@ -43,6 +43,9 @@ public final class Table<V> {
     private long cachedSize;
     private long cachedBytes;
 
+    /** How often a key has been searched for. */
+    long lookups;
+
     Table(Store store, Space space, long size, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         this.store = store;
         this.space = space;
@@ -258,6 +261,7 @@ public final class Table<V> {
         if (size == 0) {
             return null;
         }
+        lookups++;
         Slot<V> slot = cache.get(major, minor);
         if (slot != null) {
             return slot.value == null ? null : slot;
