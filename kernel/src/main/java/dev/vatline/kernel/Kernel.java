@@ -1,17 +1,17 @@
 package dev.vatline.kernel;
 
-import dev.vatline.kernel.store.Space;
-import java.util.Map;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 

@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import java.util.Map;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
@@ -24,6 +23,7 @@ import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -213,6 +213,7 @@ final class Machine implements Kernel {
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
+        agenda.seal();
         alarms.leaps.seal();
         store.flush();
         lazySealMillis = NEVER;
@@ -460,7 +461,9 @@ final class Machine implements Kernel {
         }
         Slice slice = new Slice(store, pressure);
         int steps = run(task, budget, slice);
-        pressure.didHeavyWork(agenda.finish(slice));
+        long elapsedNanos = slice.elapsedNanos();
+        hosting.meters.charge(steps, elapsedNanos);
+        pressure.didHeavyWork(agenda.finish(slice, elapsedNanos));
         return steps;
     }
 
@@ -468,11 +471,7 @@ final class Machine implements Kernel {
     private int run(Agenda.Task task, int budget, Slice slice) {
         int steps = 1;
         switch (task.kind()) {
-            case VAT -> {
-                hosting.lookahead.beforeSlice(task.subject());
-                steps = hosting.scheduler.run(task.subject(), budget, slice);
-                hosting.meters.charge(task.subject(), steps, slice.elapsedNanos());
-            }
+            case VAT -> steps = hosting.scheduler.run(task.subject(), budget, slice);
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED, RELAY -> protocol.router.release(task);
             case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class FairQueueTest {
     private static final long QUANTUM = 1_000;
 
-    private final FairQueue queue = new FairQueue(QUANTUM);
+    private final FairQueue<FairQueue.Flow> queue = new FairQueue<>(QUANTUM, FairQueue.Flow::new);
 
     @Test
     void backloggedFlowsGetEqualSharesWhateverTheSizeOfTheirPieces() {
@@ -112,7 +112,7 @@ class FairQueueTest {
 
     @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
-        FairQueue processor = new FairQueue(Costs.QUANTUM_NANOS);
+        var processor = new FairQueue<>(Costs.QUANTUM_NANOS, FairQueue.Flow::new);
         for (boolean isSecond : new boolean[] {false, true}) {
             processor.wake(0);
             assertThat(processor.take(false)).isZero();

@@ -1,10 +1,10 @@
 package dev.vatline.bench.chain;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.vatline.kernel.store.Space;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Space;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A kernel's rows, which count the reads and writes of each space. */
 final class CountedRows implements Rows {

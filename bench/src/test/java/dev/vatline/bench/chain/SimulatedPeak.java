@@ -1,21 +1,22 @@
 package dev.vatline.bench.chain;
 
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.Kernel;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.EnumMap;
-import java.time.Duration;
-import dev.vatline.simulator.World;
-import dev.vatline.client.Client;
+import static dev.vatline.bench.load.BundledProgram.BENCH;
+
+import dev.vatline.api.Promise;
+import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.Results;
 import dev.vatline.bench.load.Zipf;
-import dev.vatline.bench.load.Mix;
-import dev.vatline.api.Promise;
-import static dev.vatline.bench.load.BundledProgram.BENCH;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The peak's mix on three simulated nodes, with as many calls and promises for each vat as at the whole peak. */
 final class SimulatedPeak {
@@ -25,7 +26,12 @@ final class SimulatedPeak {
     private static final Duration LIMIT = Duration.ofHours(1);
 
     /** What all the kernels have done so far, by space. */
-    record Counts(long calls, Map<Space, Long> lookups, Map<Space, Long> reads, Map<Space, Long> writes, Map<Space, Long> bytes) {}
+    record Counts(
+            long calls,
+            Map<Space, Long> lookups,
+            Map<Space, Long> reads,
+            Map<Space, Long> writes,
+            Map<Space, Long> bytes) {}
 
     final World world;
     private final List<Kernel> kernels = new ArrayList<>();
@@ -52,10 +58,16 @@ final class SimulatedPeak {
                         plan.nameOf(number),
                         Station.class,
                         BENCH.blueprint(StationVat.class, plan, number).onKernel(plan.regionOf(number)))));
-        desks = Results.each(client, numbers, number -> Promise.of(stations.get(number).open(IntStream.range(0, ACCOUNTS_PER_DESK)
-                .mapToObj(slot -> Zipf.rank(numbers.size(), Mix.of(number, slot))).toList())));
+        desks = Results.each(
+                client,
+                numbers,
+                number -> Promise.of(stations.get(number)
+                        .open(IntStream.range(0, ACCOUNTS_PER_DESK)
+                                .mapToObj(slot -> Zipf.rank(numbers.size(), Mix.of(number, slot)))
+                                .toList())));
         Results.each(client, desks, desk -> desk.keep(PeakMix.PROMISES_PER_NODE / PEAK_VATS_PER_NODE, LIMIT));
-        Results.each(client, desks, desk -> desk.start((double) PeakMix.CALLS_PER_NODE_SECOND / PEAK_VATS_PER_NODE, LIMIT));
+        Results.each(
+                client, desks, desk -> desk.start((double) PeakMix.CALLS_PER_NODE_SECOND / PEAK_VATS_PER_NODE, LIMIT));
     }
 
     /** The calls are those that the desks have begun. Asking them adds one call for each vat. */
@@ -66,13 +78,18 @@ final class SimulatedPeak {
         }
         Map<Space, Long> lookups = new EnumMap<>(Space.class);
         kernels.forEach(kernel -> kernel.lookups().forEach((space, count) -> lookups.merge(space, count, Long::sum)));
-        return new Counts(sent.calls(), lookups, sum(rows -> rows.reads), sum(rows -> rows.writes), sum(rows -> rows.bytes));
+        return new Counts(
+                sent.calls(), lookups, sum(rows -> rows.reads), sum(rows -> rows.writes), sum(rows -> rows.bytes));
     }
 
     private Map<Space, Long> sum(Function<CountedRows, long[]> counter) {
         Map<Space, Long> sums = new EnumMap<>(Space.class);
         for (Space space : Space.values()) {
-            sums.put(space, stores.stream().mapToLong(rows -> counter.apply(rows)[space.code()]).sum());
+            sums.put(
+                    space,
+                    stores.stream()
+                            .mapToLong(rows -> counter.apply(rows)[space.code()])
+                            .sum());
         }
         return sums;
     }

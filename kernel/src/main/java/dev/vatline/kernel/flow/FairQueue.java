@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A piece's cost is known only afterwards, so it is expected to equal the flow's largest recent one. A flow is <em>heavy</em>
  * if that is a quantum or more. The caller can have heavy flows wait while the others go on.
  */
-public final class FairQueue {
+public final class FairQueue<F extends FairQueue.Flow> {
     public static final long NONE = -1;
 
     /** One very large piece counts as no more than this many quanta, or its flow would wait for ever among many others. */
@@ -32,19 +33,29 @@ public final class FairQueue {
     private static final int SLOWEST_RISE = 4;
 
     /** One flow's account. Charges are points on one scale, on which {@link #level} only rises. */
-    private static final class Flow {
-        final long id;
-        long charged;
-        long expected;
-        long expectedMillis;
-        long lastNanos;
-        long arrival;
-        boolean isNew = true;
-        boolean isActive;
+    public static class Flow {
+        public final long id;
+        private long charged;
+        private long expected;
+        private long expectedMillis;
+        private long lastNanos;
+        private long arrival;
+        private boolean isNew = true;
+        private boolean isActive;
+        private boolean isForgotten;
 
-        Flow(long id, long expected) {
+        public Flow(long id) {
             this.id = id;
-            this.expected = expected;
+        }
+
+        /** Whether its queue has dropped it. Whoever has kept it must then {@linkplain FairQueue#flow ask again}. */
+        public boolean isForgotten() {
+            return isForgotten;
+        }
+
+        private boolean forgetIfIdle() {
+            isForgotten = !isActive;
+            return isForgotten;
         }
     }
 
@@ -54,10 +65,11 @@ public final class FairQueue {
     };
 
     private final long quantum;
-    private final Map<Long, Flow> flows = new HashMap<>();
-    private final Queue<Flow> light = new PriorityQueue<>(ORDER);
-    private final Queue<Flow> heavy = new PriorityQueue<>(ORDER);
-    private @Nullable Flow serving;
+    private final LongFunction<F> opener;
+    private final Map<Long, F> flows = new HashMap<>();
+    private final Queue<F> light = new PriorityQueue<>(ORDER);
+    private final Queue<F> heavy = new PriorityQueue<>(ORDER);
+    private @Nullable F serving;
 
     /** A flow that wakes is charged at least this, so it cannot save up while idle. It still goes ahead of the flows that wait. */
     private long level;
@@ -65,7 +77,8 @@ public final class FairQueue {
     private long arrivals;
     private long nowMillis;
 
-    public FairQueue(long quantum) {
+    public FairQueue(long quantum, LongFunction<F> opener) {
+        this.opener = opener;
         this.quantum = quantum;
     }
 
@@ -73,21 +86,37 @@ public final class FairQueue {
         nowMillis = millis;
     }
 
-    /** Says that a flow has work. */
-    public void wake(long id) {
-        Flow flow = flows.get(id);
+    /** A flow's account, which is opened if it has none. */
+    public F flow(long id) {
+        F flow = flows.get(id);
         if (flow == null) {
             if (flows.size() > REMEMBERED_FLOWS + 2 * (light.size() + heavy.size())) {
-                flows.values().removeIf(idle -> !idle.isActive);
+                flows.values().removeIf(Flow::forgetIfIdle);
             }
-            flow = new Flow(id, quantum / 2);
+            flow = opener.apply(id);
+            ((Flow) flow).expected = quantum / 2;
             flows.put(id, flow);
         }
+        return flow;
+    }
+
+    /** Says that a flow has work. */
+    public void wake(long id) {
+        wake(flow(id));
+    }
+
+    public void wake(F woken) {
+        Flow flow = woken;
         if (!flow.isActive) {
             flow.isActive = true;
             flow.charged = Math.max(flow.charged, level);
-            enqueue(flow);
+            enqueue(woken);
         }
+    }
+
+    /** The flow that was taken. */
+    public F serving() {
+        return Objects.requireNonNull(serving);
     }
 
     public boolean hasFlow(boolean admitsHeavy) {
@@ -113,7 +142,7 @@ public final class FairQueue {
      * quicker of two in a row shows what the flow is like. Returns the cost of the work if it was heavy, or else zero.
      */
     public long worked(long elapsedNanos, long handledBytes, boolean hasMore) {
-        Flow flow = Objects.requireNonNull(serving);
+        Flow flow = serving();
         long sureNanos = Math.min(elapsedNanos, flow.lastNanos);
         flow.lastNanos = elapsedNanos;
         long nanos = Math.max(sureNanos, Math.clamp(elapsedNanos, Costs.LEAST_SLICE_NANOS, quantum));
@@ -124,7 +153,8 @@ public final class FairQueue {
     }
 
     private void charge(long cost, long weight, boolean hasMore) {
-        Flow flow = Objects.requireNonNull(serving);
+        F served = serving();
+        Flow flow = served;
         serving = null;
         long counted = Math.min(cost, MOST_QUANTA * quantum);
         long waiting = (long) light.size() + heavy.size();
@@ -134,7 +164,7 @@ public final class FairQueue {
         expect(flow, Math.min(weight, MOST_QUANTA * quantum));
         flow.isActive = hasMore;
         if (hasMore) {
-            enqueue(flow);
+            enqueue(served);
         }
     }
 
@@ -149,8 +179,9 @@ public final class FairQueue {
         }
     }
 
-    private void enqueue(Flow flow) {
+    private void enqueue(F ready) {
+        Flow flow = ready;
         flow.arrival = arrivals++;
-        (flow.expected >= quantum ? heavy : light).add(flow);
+        (flow.expected >= quantum ? heavy : light).add(ready);
     }
 }

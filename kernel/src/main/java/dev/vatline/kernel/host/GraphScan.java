@@ -63,7 +63,6 @@ public final class GraphScan {
             case OBJECT_ROWS -> mentions(key.major(), in);
             case LEAVING_VATS, ARRIVING_VATS -> List.of(new GraphFact.MovingVat(key.major()));
             case HEADER,
-                    AGENDA_SPAN,
                     AGENDA,
                     ALARMS,
                     LINKS,

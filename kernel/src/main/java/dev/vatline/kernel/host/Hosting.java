@@ -52,7 +52,7 @@ public final class Hosting {
     public final Parking parking;
     public final HeldTurns heldTurns;
     public final Scheduler scheduler;
-    public final Lookahead lookahead;
+
     public final Clients clients;
     public final Examination.Reader facts;
     public final Breaking breaking;
@@ -125,10 +125,22 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
-        lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
+        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
-                vats, heap, continuations, pacing, turns, heldTurns, parking, sessions, moves, ending, protocol);
+                vats,
+                heap,
+                continuations,
+                pacing,
+                turns,
+                heldTurns,
+                parking,
+                sessions,
+                moves,
+                ending,
+                meters,
+                lookahead,
+                protocol);
 
         VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);
         RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, protocol);

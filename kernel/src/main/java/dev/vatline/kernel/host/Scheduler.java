@@ -14,11 +14,13 @@ import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
+import dev.vatline.kernel.vat.Lookahead;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
@@ -35,16 +37,20 @@ public record Scheduler(
         Sessions sessions,
         MoveTables moves,
         Ending ending,
+        VatMeters meters,
+        Lookahead lookahead,
         Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
     public int run(long id, int budget, Slice slice) {
-        if (!vats.has(id) || moves.isStopped(id)) {
+        Vat vat = vats.editIfHere(id);
+        if (vat == null || moves.isStopped(id)) {
             return 1;
         }
-        Vat vat = vats.edit(id);
+        meters.start(vat);
+        lookahead.beforeSlice(vat);
         if (vat.isEnding) {
             heldTurns.remove(id);
         } else if (!turns.isReady(vat)) {
@@ -60,13 +66,12 @@ public record Scheduler(
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
+            hasMore &= vat.isSession
+                    || vat.isEnding
+                    || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
+                    || heldTurns.has(id);
         } while (hasMore && steps < budget && !slice.isOver(steps));
-        hasMore &= vat.isSession || vat.isEnding || !(vat.inbox.isEmpty() && vat.notices.isEmpty());
-        vats.noteBacklog(vat, hasMore);
-        vat.isScheduled = false;
-        if (hasMore) {
-            vats.wake(vat);
-        }
+        vats.endSlice(vat, hasMore);
         return steps;
     }
 

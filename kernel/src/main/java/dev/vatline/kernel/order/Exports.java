@@ -52,10 +52,10 @@ public final class Exports {
     }
 
     /** Follows each change to an object's rows. */
-    public void noteRow(long object, @Nullable Value row) {
-        Export export = exports.edit(object, 0);
-        if (export != null) {
-            export.rows = export.rows.after(object, row);
+    public void noteRow(long object, RowHistory before, @Nullable Value row) {
+        RowHistory after = before.after(object, row);
+        if (after != before) {
+            Objects.requireNonNull(exports.edit(object, 0)).rows = after;
         }
     }
 

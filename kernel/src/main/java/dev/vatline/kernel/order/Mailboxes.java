@@ -8,6 +8,9 @@ public interface Mailboxes {
     /** Adds mail to an open vat's inbox, and returns its index. */
     long post(long vat, Mail mail);
 
+    /** The same for any vat. Returns whether it was open. */
+    boolean postIfOpen(long vat, Mail mail);
+
     /** Has a vat act on a promise that has settled, or on a continuation that is ready, before it reads more mail. */
     void notice(long vat, long name);
 

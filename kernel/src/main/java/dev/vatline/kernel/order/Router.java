@@ -226,9 +226,7 @@ public final class Router {
         if (call.tag() != null) {
             seams.count(call.target(), call.tag());
         }
-        if (mailboxes.isOpen(export.vat)) {
-            mailboxes.post(export.vat, new Mail.Delivery(call));
-        } else {
+        if (!mailboxes.postIfOpen(export.vat, new Mail.Delivery(call))) {
             replies.reject(call, export.vat == Names.NONE ? Errors.notCallable() : Errors.vatEnded());
         }
     }
@@ -279,9 +277,10 @@ public final class Router {
     }
 
     private void tell(long vat, Mail.Told told) {
-        if (mailboxes.isOpen(vat)) {
-            mailboxes.post(vat, told);
-        } else if (homes.isHere(vat)) {
+        if (mailboxes.postIfOpen(vat, told)) {
+            return;
+        }
+        if (homes.isHere(vat)) {
             replies.discard(told.answer());
         } else {
             detours.relay(vat, told);

@@ -1,8 +1,6 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.wire.Value;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +26,7 @@ public enum RowHistory {
             return this;
         }
         RowHistory change = row == null ? CHANGING : row.references().length > 0 ? MENTIONING_OTHERS : GROWING;
-        return BinaryOperator.<RowHistory>maxBy(Comparator.naturalOrder()).apply(this, change);
+        return change.compareTo(this) > 0 ? change : this;
     }
 
     boolean mayMentionOwner() {

@@ -6,6 +6,9 @@ import java.nio.ByteOrder;
 
 /** The two numbers that find a row in a {@link Table}. Neither is negative. */
 public record Key(long major, long minor) implements Comparable<Key> {
+    /** After every row's key. */
+    public static final Key END = new Key(Long.MAX_VALUE, Long.MAX_VALUE);
+
     private static final VarHandle NUMBER = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     @Override

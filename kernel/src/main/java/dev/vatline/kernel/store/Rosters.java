@@ -96,9 +96,14 @@ public final class Rosters<V> {
     public @Nullable V remove(Roster<V> roster, long name) {
         V first = roster.first;
         if (first != null && nameOf.applyAsLong(first) == name) {
-            roster.first = null;
+            // One that is left alone needs no row of its own.
+            roster.first = roster.head == roster.tail ? unlink(roster, roster.head) : null;
             return first;
         }
+        return unlink(roster, name);
+    }
+
+    private @Nullable V unlink(Roster<V> roster, long name) {
         Member<V> gone = roster.id == Names.NONE ? null : members.remove(roster.id, name);
         if (gone == null) {
             return null;

@@ -25,6 +25,10 @@ final class Slots<V> {
         int dirtyIndex = CLEAN;
 
         boolean isStored;
+
+        /** That of the stored row. See {@link Table#withUsualForms}. */
+        byte usualForm;
+
         int sizeBytes;
         List<Blobs.Blob> blobs = List.of();
         private boolean wasUsed = true;

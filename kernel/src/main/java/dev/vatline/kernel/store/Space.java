@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 public enum Space {
     /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored}, {@link SavedSizes} and {@link Leaps}. */
     HEADER(0),
-    /** (flow, 0): where the flow's tasks start and end. */
-    AGENDA_SPAN(1),
-    /** (flow, index): a task. */
+
+    /** (flow, index): a task that was left at a seal. */
     AGENDA(2),
     /** (deadline, id): what to do then. */
     ALARMS(3),

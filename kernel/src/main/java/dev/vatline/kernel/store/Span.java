@@ -8,12 +8,18 @@ public final class Span {
     long head;
     long tail;
 
-    /** How many items have ever been taken, less those that were put in their place. */
+    /** Moves an empty queue to another index. */
+    public void restartAt(long index) {
+        head = index;
+        tail = index;
+    }
+
+    /** The index of its first item. */
     public long head() {
         return head;
     }
 
-    /** How many items have ever been added. */
+    /** The index that its next item will have. */
     public long tail() {
         return tail;
     }

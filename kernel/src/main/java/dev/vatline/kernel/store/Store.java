@@ -1,7 +1,5 @@
 package dev.vatline.kernel.store;
 
-import java.util.EnumMap;
-import java.util.Map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
@@ -12,8 +10,10 @@ import dev.vatline.base.Versions;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

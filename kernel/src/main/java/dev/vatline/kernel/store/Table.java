@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Table<V> {
     /** Large rows count against the cache as if they were several of this size. */
     static final int USUAL_ROW_BYTES = 256;
+
+    /** See {@link #withUsualForms}. */
+    public static final int UNUSUAL = 0;
 
     private final Store store;
     private final Space space;
@@ -39,6 +43,7 @@ public final class Table<V> {
     /** Null until a row leaves a cache that held them all. */
     private @Nullable EvictedKeys evictedKeys;
 
+    private @Nullable ToIntFunction<V> usualForms;
     private long size;
     private long cachedSize;
     private long cachedBytes;
@@ -55,6 +60,16 @@ public final class Table<V> {
         this.size = size;
         this.writer = writer;
         this.reader = reader;
+    }
+
+    /**
+     * Spares the encoding of a row that changes and changes back within a batch.
+     *
+     * @param forms gives {@link #UNUSUAL}, or a small number that one row has only for equal values
+     */
+    public Table<V> withUsualForms(ToIntFunction<V> forms) {
+        usualForms = forms;
+        return this;
     }
 
     public long size() {
@@ -98,6 +113,7 @@ public final class Table<V> {
             throw new IllegalStateException(space + " already has " + new Key(major, minor));
         }
         slot.value = value;
+        slot.usualForm = UNUSUAL;
         size++;
         cachedSize++;
         markDirty(slot);
@@ -114,6 +130,7 @@ public final class Table<V> {
         }
         V old = slot.value;
         slot.value = value;
+        slot.usualForm = UNUSUAL;
         markDirty(slot);
         return old;
     }
@@ -280,6 +297,7 @@ public final class Table<V> {
         Slot<V> slot = cache.add(major, minor);
         slot.value = value;
         slot.isStored = true;
+        slot.usualForm = formOf(value);
         noteStored(slot, bytes.length, store.blobs.takeMentions());
         store.noteLoaded(memoryBytes(slot));
         cachedSize++;
@@ -311,6 +329,11 @@ public final class Table<V> {
         V value = slot.value;
         int bytesBefore = slot.sizeBytes;
         if (value != null) {
+            byte form = formOf(value);
+            if (form != UNUSUAL && form == slot.usualForm) {
+                return;
+            }
+            slot.usualForm = form;
             Encoder row = store.blobs.encode(value, writer, blobBytes);
             int rowBytes = row.size();
             store.rows().writeLent(Key.fill(lentKey, slot.major, slot.minor), row, !slot.isStored);
@@ -325,6 +348,10 @@ public final class Table<V> {
             store.savedSizes.tableRowChanged(space, slot.major, rows, (long) slot.sizeBytes - bytesBefore);
         }
         slot.isStored = value != null;
+    }
+
+    private byte formOf(V value) {
+        return (byte) (usualForms == null ? UNUSUAL : usualForms.applyAsInt(value));
     }
 
     private void noteStored(Slot<V> slot, int rowBytes, List<Blobs.Blob> blobs) {

@@ -72,7 +72,7 @@ final class SendQueue {
     private final Map<Long, Long> lastMerged = new HashMap<>();
 
     /** Only while some flow has a queue of its own. */
-    private @Nullable FairQueue turns;
+    private @Nullable FairQueue<FairQueue.Flow> turns;
 
     private long cost;
     private int runs;
@@ -268,7 +268,7 @@ final class SendQueue {
         queue.cost += runCost;
         cost += runCost;
         if (!own.isEmpty()) {
-            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(quantum));
+            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue<>(quantum, FairQueue.Flow::new));
             if (!shared.runs.isEmpty()) {
                 turns.wake(SHARED);
             }

@@ -171,10 +171,7 @@ public record Effects(
     private void save(Actor actor, Act.OfVat act) {
         switch (act) {
             case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
-            case Act.Put put -> {
-                heap.put(actor.vat(), put.object(), put.key(), put.row());
-                protocol.exports.noteRow(put.object(), put.row());
-            }
+            case Act.Put put -> heap.put(actor.vat(), put.object(), put.key(), put.row());
             case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
             case Act.Cancel(long id) -> {
                 // If the step was parked, its retry finds nothing to run, and lets the rest go on.

@@ -6,6 +6,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.RowHistory;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -102,7 +103,9 @@ public final class Heap {
     /** Saves a row, or deletes it if {@code row} is null. */
     public void put(long vat, long owner, byte[] key, @Nullable Value row) {
         byte[] whole = key(owner, key);
-        boolean isFetched = exports.rowHistory(owner).needsOldRow(row) || store.savedSizes.needsOldRow(vat, whole);
+        RowHistory history = exports.rowHistory(owner);
+        exports.noteRow(owner, history, row);
+        boolean isFetched = history.needsOldRow(row) || store.savedSizes.needsOldRow(vat, whole);
         Value old = isFetched ? row(whole) : null;
         boolean isAbsent = isFetched && old == null;
         clists.replace(vat, owner, old, row);

@@ -35,9 +35,9 @@ public final class Lookahead {
         this.clists = clists;
     }
 
-    public void beforeSlice(long id) {
-        Vat vat = vats.has(id) ? vats.edit(id) : null;
-        if (vat == null || vat.inbox.length() < LEAST_MAIL) {
+    public void beforeSlice(Vat vat) {
+        long id = vat.id;
+        if (vat.inbox.length() < LEAST_MAIL) {
             return;
         }
         boolean startsWithAnswer = vats.inboxes.cached(id, vat.inbox.head()) instanceof Mail.Told;

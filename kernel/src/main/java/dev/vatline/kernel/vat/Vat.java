@@ -2,11 +2,15 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
 public final class Vat {
+    /** Where an empty inbox starts, which leaves room for mail that must go first. */
+    private static final long FIRST_MAIL = 1 << 20;
 
     public final long id;
     public final String name;
@@ -31,11 +35,32 @@ public final class Vat {
     @Nullable
     TimerSeal timerSeal;
 
+    // These save searches, and are not stored.
+    Agenda.@Nullable Lane lane;
+    VatMeters.@Nullable Meter meter;
+    int meterPeriod;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;
         this.program = program;
         this.isSession = isSession;
+    }
+
+    /** Starts its queues again if both are empty. So a vat that keeps up with its mail has the same row after every batch. */
+    void rest() {
+        if (inbox.isEmpty() && notices.isEmpty()) {
+            inbox.restartAt(FIRST_MAIL);
+            notices.restartAt(0);
+            noticesFirst = 0;
+        }
+    }
+
+    /** See {@link Table#withUsualForms}. */
+    int usualForm() {
+        boolean isAtRest =
+                !isScheduled && !isEnding && inbox.head() == FIRST_MAIL && inbox.isEmpty() && notices.tail() == 0;
+        return !isAtRest ? Table.UNUSUAL : timerSeal == null ? 1 : 2;
     }
 
     void write(Encoder out) {

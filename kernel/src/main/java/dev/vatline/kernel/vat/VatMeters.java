@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts each vat's calls and time, over the present period and the one before. A vat that did nothing in either takes no
@@ -22,9 +23,10 @@ public final class VatMeters {
 
     private static final Meter IDLE = new Meter();
 
-    private static final class Meter {
-        long calls;
-        long nanos;
+    /** One vat's counts in one period. */
+    static final class Meter {
+        private long calls;
+        private long nanos;
     }
 
     private final Vats vats;
@@ -34,7 +36,11 @@ public final class VatMeters {
     private long earlierSinceMillis;
     private long presentSinceMillis;
     private long nowMillis;
-    private long unchargedCalls;
+    private int period;
+
+    /** That of the vat which is having a slice. */
+    private @Nullable Meter running;
+
     private long totalNanos;
     private long totalSteps;
 
@@ -49,21 +55,31 @@ public final class VatMeters {
             earlier = isRecent ? present : Map.of();
             earlierSinceMillis = isRecent ? presentSinceMillis : nowMillis - (hasStarted ? PERIOD_MILLIS : 0);
             present = new HashMap<>();
+            period++;
             presentSinceMillis = nowMillis;
             hasStarted = true;
         }
     }
 
-    /** Charges a vat for the slice that it has just had, and for the calls in it. */
-    public void charge(long vat, int steps, long nanos) {
-        Meter meter = present.size() < MOST_VATS ? present.computeIfAbsent(vat, _ -> new Meter()) : present.get(vat);
-        if (meter != null) {
-            meter.calls += unchargedCalls;
-            meter.nanos += nanos;
+    /** Comes before a vat's slice. */
+    public void start(Vat vat) {
+        if (vat.meter == null || vat.meterPeriod != period) {
+            vat.meterPeriod = period;
+            vat.meter = present.size() < MOST_VATS
+                    ? present.computeIfAbsent(vat.id, _ -> new Meter())
+                    : present.getOrDefault(vat.id, new Meter());
         }
-        unchargedCalls = 0;
-        totalNanos += nanos;
-        totalSteps += steps;
+        running = vat.meter;
+    }
+
+    /** Follows each task, and charges its vat if it was a slice. */
+    public void charge(int steps, long nanos) {
+        if (running != null) {
+            running.nanos += nanos;
+            running = null;
+            totalNanos += nanos;
+            totalSteps += steps;
+        }
     }
 
     /** Ends a period, in which the kernel worked for {@code workNanos} in all. */
@@ -99,7 +115,9 @@ public final class VatMeters {
     }
 
     void called() {
-        unchargedCalls++;
+        if (running != null) {
+            running.calls++;
+        }
     }
 
     public VatLoad of(long vat, String name) {

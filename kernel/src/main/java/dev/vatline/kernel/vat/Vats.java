@@ -17,6 +17,7 @@ import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The vats of this kernel, and what waits for each of them. */
 public final class Vats implements Mailboxes {
@@ -45,7 +46,7 @@ public final class Vats implements Mailboxes {
         cachedRows = settings.rowsInMemory();
         this.store = store;
         this.agenda = agenda;
-        vats = store.table(Space.VATS, Vat::write, Vat::read);
+        vats = store.table(Space.VATS, Vat::write, Vat::read).withUsualForms(Vat::usualForm);
         allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
         inboxes = new Queues<>(allMail);
         allPacedCalls = store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields);
@@ -62,6 +63,11 @@ public final class Vats implements Mailboxes {
 
     public Vat edit(long id) {
         return Objects.requireNonNull(vats.edit(id, 0));
+    }
+
+    /** As {@link #edit}, or null if the vat is not here. */
+    public @Nullable Vat editIfHere(long id) {
+        return vats.edit(id, 0);
     }
 
     /** Up to {@code limit} of the vats with higher ids, in order. */
@@ -148,10 +154,24 @@ public final class Vats implements Mailboxes {
         movingCalls = 0;
     }
 
+    /** Has a vat join the agenda again, or rest. */
+    public void endSlice(Vat vat, boolean hasMore) {
+        noteBacklog(vat, hasMore);
+        vat.isScheduled = false;
+        if (hasMore) {
+            wake(vat);
+        } else {
+            vat.rest();
+        }
+    }
+
     public void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
-            agenda.add(Agenda.Kind.VAT, vat.id);
+            Agenda.Lane lane = agenda.addVat(vat.id, vat.lane);
+            if (vat.lane == null || vat.lane.isForgotten()) {
+                vat.lane = lane;
+            }
         }
     }
 
@@ -172,11 +192,24 @@ public final class Vats implements Mailboxes {
 
     @Override
     public long post(long id, Mail mail) {
-        Vat vat = edit(id);
-        inboxes.push(id, vat.inbox, mail);
+        return post(edit(id), mail);
+    }
+
+    @Override
+    public boolean postIfOpen(long id, Mail mail) {
+        Vat vat = editIfHere(id);
+        if (vat == null || vat.isEnding) {
+            return false;
+        }
+        post(vat, mail);
+        return true;
+    }
+
+    long post(Vat vat, Mail mail) {
+        inboxes.push(vat.id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
         if (vat.isScheduled && allMail.size() > Window.LEAST_BUSY_MAIL) {
-            runnableMail.notePosted(id);
+            runnableMail.notePosted(vat.id);
         }
         wake(vat);
         return vat.inbox.tail() - 1;

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every migration, in order. Its number is its place in its list, so once a release has it, only add after it. */
 public final class Migrations {
+    /** Said where each flow's tasks start and end, as their keys do. */
+    private static final byte AGENDA_SPANS = 1;
+
     private Migrations() {}
 
     static List<Migration> ofKernels() {
@@ -29,6 +32,7 @@ public final class Migrations {
         all.add(Migration.ofRows(Space.ALIASES, KernelMerges::migrate));
         all.add(Migration.ofRows(Space.OPEN_CALLS, ExplicitCallIds::addToCall));
         all.add(Migration.ofRows(Space.EVENTS, ExplicitCallIds::addToEvent));
+        all.add(Migration.deleting(AGENDA_SPANS));
         return all;
     }
 
