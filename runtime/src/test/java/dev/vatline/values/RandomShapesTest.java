@@ -1,18 +1,14 @@
 package dev.vatline.values;
 
-import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Act;
-import dev.vatline.kernel.turn.Turn;
-import dev.vatline.runtime.program.LoadedProgram;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.program.LoadedProgram;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -26,10 +22,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random types, each with a random value, compiled as one program. {@code -Dseeds=N} runs more. */
@@ -38,7 +38,7 @@ class RandomShapesTest {
     private record Source(String type, Supplier<String> value) {}
 
     private static final int TYPES = 150;
-private static final int FIELDS = 40;
+    private static final int FIELDS = 40;
 
     /** A type that is Comparable, and some of its values. */
     private static final List<List<String>> ORDERED = List.of(
@@ -96,36 +96,38 @@ private static final int FIELDS = 40;
     }
 
     /** Each checksum is of what the release of format 3 wrote for that seed. */
-@ParameterizedTest
-@CsvSource({"1, 1415588705", "2, 1111804031"})
-void statesRowsMessagesAndStepsKeepTheirReleasedBytes(long seed, long checksum) {
-    random = new Random(seed);
-    Bench bench = Jars.bench(LoadedProgram.load(Jars.compile(programWithFields())));
-    long object = bench.create("app.App");
-    CRC32C written = new CRC32C();
-    for (int i = 0; i < FIELDS; i++) {
-        Turn turn = bench.call(object, "use" + i);
-        assertThat(turn.acts()).as("%s", turn.outcome()).hasSize(4);
-        Act.Put row = Bench.acts(turn, Act.Put.class).getFirst();
-        Act.Await step = Bench.acts(turn, Act.Await.class).getFirst();
-        Value message = Bench.acts(turn, Act.Send.class).getFirst().message();
-        written.update(row.key());
-        Stream.of(row.row(), step.message(), message, ((Outcome.Data) turn.outcome()).value())
-            .forEach(value -> written.update(value.bytes()));
-        for (Turn each : List.of(turn, bench.deliver(object, message), bench.resume(step))) {
-            written.update(Bench.acts(each, Act.Save.class).getFirst().state().bytes());
+    @ParameterizedTest
+    @CsvSource({"1, 1415588705", "2, 1111804031"})
+    void statesRowsMessagesAndStepsKeepTheirReleasedBytes(long seed, long checksum) {
+        random = new Random(seed);
+        Bench bench = Jars.bench(LoadedProgram.load(Jars.compile(programWithFields())));
+        long object = bench.create("app.App");
+        CRC32C written = new CRC32C();
+        for (int i = 0; i < FIELDS; i++) {
+            Turn turn = bench.call(object, "use" + i);
+            assertThat(turn.acts()).as("%s", turn.outcome()).hasSize(4);
+            Act.Put row = Bench.acts(turn, Act.Put.class).getFirst();
+            Act.Await step = Bench.acts(turn, Act.Await.class).getFirst();
+            Value message = Bench.acts(turn, Act.Send.class).getFirst().message();
+            written.update(row.key());
+            Stream.of(row.row(), step.message(), message, ((Outcome.Data) turn.outcome()).value())
+                    .forEach(value -> written.update(value.bytes()));
+            for (Turn each : List.of(turn, bench.deliver(object, message), bench.resume(step))) {
+                written.update(
+                        Bench.acts(each, Act.Save.class).getFirst().state().bytes());
+            }
         }
+        assertThat(written.getValue()).isEqualTo(checksum);
     }
-    assertThat(written.getValue()).isEqualTo(checksum);
-}
 
-/** Each type is in a final field of a parent class, a field, a table, a call, a step and a result. */
-private String programWithFields() {
-    List<Source> sources = Stream.generate(() -> source(3)).limit(FIELDS).toList();
-    UnaryOperator<String> each = text -> IntStream.range(0, FIELDS)
-        .mapToObj(i -> text.formatted(i, sources.get(i).type(), sources.get(i).value().get()))
-        .collect(Collectors.joining());
-    return """
+    /** Each type is in a final field of a parent class, a field, a table, a call, a step and a result. */
+    private String programWithFields() {
+        List<Source> sources = Stream.generate(() -> source(3)).limit(FIELDS).toList();
+        UnaryOperator<String> each = text -> IntStream.range(0, FIELDS)
+                .mapToObj(i -> text.formatted(
+                        i, sources.get(i).type(), sources.get(i).value().get()))
+                .collect(Collectors.joining());
+        return """
             record Box<T>(T item) {}
             record Key(String name, int number, Month month) {}
             %s
@@ -142,11 +144,11 @@ private String programWithFields() {
                 void count() { turns = turns * -31 + 7; i = (int) turns; s = (short) i; b = (byte) i; c++; d = turns / 3.0; f = i; z = !z; }
                 %s
             }""".formatted(
-        declarations,
-        each.apply("Promise<%2$s> use%1$d(); void take%1$d(%2$s value, Api from);"),
-        each.apply("void step%1$d(%2$s value);"),
-        each.apply("private final %2$s first%1$d = %3$s; %2$s first%1$d() { return first%1$d; }"),
-        each.apply("""
+                        declarations,
+                        each.apply("Promise<%2$s> use%1$d(); void take%1$d(%2$s value, Api from);"),
+                        each.apply("void step%1$d(%2$s value);"),
+                        each.apply("private final %2$s first%1$d = %3$s; %2$s first%1$d() { return first%1$d; }"),
+                        each.apply("""
             private %2$s field%1$d;
             private final Table<Key, %2$s> table%1$d = table();
             public void take%1$d(%2$s value, Api from) { count(); field%1$d = value; }
@@ -160,9 +162,9 @@ private String programWithFields() {
                 return Promise.of(field%1$d);
             }
             """));
-}
+    }
 
-private List<Method> makers() throws ClassNotFoundException {
+    private List<Method> makers() throws ClassNotFoundException {
         String makers = IntStream.range(0, TYPES)
                 .mapToObj(_ -> source(4))
                 .map(source -> "public static %s make%d() { return %s; }\n"
@@ -265,12 +267,10 @@ private List<Method> makers() throws ClassNotFoundException {
             case Map<?, ?> map ->
                 List.of(kindOf(map), describe(List.copyOf(map.keySet())), describe(List.copyOf(map.values())));
             case Optional<?> optional -> optional.map(RandomShapesTest::describe);
-            case Record record -> {
-                RecordType type = RecordType.of(record.getClass());
-                yield IntStream.range(0, type.names().size())
-                        .mapToObj(i -> describe(type.component(record, i)))
+            case Record record ->
+                Arrays.stream(RecordType.of(record.getClass()).components(record))
+                        .map(RandomShapesTest::describe)
                         .toList();
-            }
             default -> value;
         };
     }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads what a {@link CborWriter} wrote, a token at a time. Any fault in the bytes is a {@link ValueException}. */
 final class CborReader {
     private static final int UNTIL_BREAK = -1;
+    /** Making a string and hashing it costs more than a search of this many labels. */
+    private static final int MOST_SEARCHED = 32;
+
     private static final int[] NO_LEVELS = {};
     private static final char REPLACEMENT = '\uFFFD';
 
@@ -48,14 +51,13 @@ final class CborReader {
         return token;
     }
 
-    /** Steps over the next item if it is this text, and returns whether it did. */
-    boolean takes(Label label) {
-        byte[] wanted = label.encoded();
-        int end = offset + wanted.length;
-        if (remaining == 0 || end > bytes.length || !Arrays.equals(bytes, offset, end, wanted, 0, wanted.length)) {
+    /** Steps over the next item if it is this label, and returns whether it did. */
+    boolean takes(Labels labels, int index) {
+        int length = remaining == 0 || index >= labels.size() ? 0 : labels.lengthAt(index, bytes, offset);
+        if (length == 0) {
             return false;
         }
-        offset = end;
+        offset += length;
         count();
         return true;
     }
@@ -91,19 +93,19 @@ final class CborReader {
 
     /** The text of one of the fields that have just started, or null if there is none. The reader does not move. */
     @Nullable
-    String findText(Label field) {
+    String findText(Labels field) {
         CborReader ahead = new CborReader(bytes);
         ahead.offset = offset;
         ahead.remaining = remaining;
         ahead.depth = 1;
         ahead.outer = new int[1];
-        while (!ahead.takes(field)) {
+        while (!ahead.takes(field, 0)) {
             if (ahead.next() != ItemKind.TEXT || ahead.next() == ItemKind.END) {
                 return null;
             }
             ahead.skip();
         }
-        return ahead.nextName();
+        return ahead.next() == ItemKind.TEXT ? ahead.text() : null;
     }
 
     /**
@@ -117,11 +119,11 @@ final class CborReader {
         int inside = token == ItemKind.LIST || token == ItemKind.FIELDS ? depth : depth + 1;
         for (; ; next()) {
             if (token == ItemKind.REFERENCE) {
-                out.raw(Arrays.copyOfRange(bytes, copied, start));
+                out.raw(bytes, copied, start);
                 out.reference(renumber.applyAsLong(argument));
                 copied = offset;
             } else if (token != ItemKind.END && isPlace.test(start)) {
-                out.raw(Arrays.copyOfRange(bytes, copied, start));
+                out.raw(bytes, copied, start);
                 copied = start;
                 if (replaces.test(start)) {
                     skip();
@@ -129,7 +131,7 @@ final class CborReader {
                 }
             }
             if (depth < inside) {
-                out.raw(Arrays.copyOfRange(bytes, copied, offset));
+                out.raw(bytes, copied, offset);
                 return;
             }
         }
@@ -164,18 +166,14 @@ final class CborReader {
         return text;
     }
 
-    /** As {@code next} and then {@link #text}, for a name that is likely to come again. Null if the item is not a string. */
-    @Nullable
-    String nextName() {
-        if (next() != ItemKind.TEXT) {
-            return null;
+    /** Which of some labels the current text is, or {@link Labels#UNKNOWN}. */
+    int indexIn(Labels labels) {
+        for (int i = 0; i < Math.min(labels.size(), MOST_SEARCHED); i++) {
+            if (labels.lengthAt(i, bytes, start) > 0) {
+                return i;
+            }
         }
-        String name = Label.recall(bytes, start, offset);
-        if (name == null) {
-            name = text();
-            Label.keep(name);
-        }
-        return name;
+        return labels.indexOf(text());
     }
 
     private ItemKind item() {

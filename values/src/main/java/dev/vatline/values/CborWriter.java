@@ -82,13 +82,13 @@ final class CborWriter {
 
     void bytes(int major, byte[] bytes) {
         head(major, bytes.length);
-        raw(bytes);
+        raw(bytes, 0, bytes.length);
     }
 
-    void raw(byte[] bytes) {
-        reserve(bytes.length);
-        System.arraycopy(bytes, 0, buffer, size, bytes.length);
-        size += bytes.length;
+    void raw(byte[] bytes, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(bytes, from, buffer, size, to - from);
+        size += to - from;
     }
 
     int size() {

@@ -126,9 +126,9 @@ public final class ConvertedShape implements Shape {
             return one.isEmpty() || keeps(one.get(), other.orElse(null));
         } else if (read instanceof Record && again != null && again.getClass() == read.getClass()) {
             RecordType record = RecordType.of(read.getClass());
-            return IntStream.range(0, record.names().size())
-                    .allMatch(i -> isBlank(record.component(read, i))
-                            || keeps(record.component(read, i), record.component(again, i)));
+            @Nullable Object[] before = record.components(read);
+            @Nullable Object[] after = record.components(again);
+            return IntStream.range(0, before.length).allMatch(i -> isBlank(before[i]) || keeps(before[i], after[i]));
         } else if (read instanceof Collection<?> items && again instanceof Collection<?> others) {
             return keeps(items.toArray(), others.toArray());
         } else if (read instanceof Object[] items && again instanceof Object[] others) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * to learn it is to change a collection that other threads may be using.
  */
 final class JdkFields {
+    /** Made on first use. */
+    private static volatile @Nullable Constructor<?> lookups;
+
     private JdkFields() {}
 
     /** Throws if this JDK does not allow it, since a value that is saved unchecked could come back changed. */
@@ -40,17 +43,13 @@ final class JdkFields {
         }
     }
 
-    /**
-     * Uses the factory that the JDK exports for serialization libraries, since a user's tests run with no options of ours.
-     * Naming its class in the source is a warning that cannot be suppressed.
-     */
-    private static Lookup lookupIn(Class<?> owner) throws ReflectiveOperationException {
-        Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-        Object constructor = factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                .invoke(
-                        factory.getMethod("getReflectionFactory").invoke(null),
-                        Lookup.class,
-                        Lookup.class.getDeclaredConstructor(Class.class));
-        return (Lookup) ((Constructor<?>) constructor).newInstance(owner);
+    /** One with all the rights of the class's own code. */
+    static Lookup lookupIn(Class<?> owner) throws ReflectiveOperationException {
+        Constructor<?> maker = lookups;
+        if (maker == null) {
+            maker = Instances.constructedBy(Lookup.class, Lookup.class.getDeclaredConstructor(Class.class));
+            lookups = maker;
+        }
+        return (Lookup) maker.newInstance(owner);
     }
 }

@@ -37,9 +37,9 @@ final class LearnedType {
             when value instanceof Map<?, ?> all -> all.values().forEach(one -> teach(one, map.value()));
             case RecordShape record
             when value != null && record.type().isInstance(value) -> {
-                List<Shape> components = record.components();
-                for (int i = 0; i < components.size(); i++) {
-                    teach(record.record().component(value, i), components.get(i));
+                @Nullable Object[] components = record.record().components(value);
+                for (int i = 0; i < components.length; i++) {
+                    teach(components[i], record.components().get(i));
                 }
             }
             case SealedShape sealed

@@ -1,7 +1,6 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Migration;
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
@@ -18,7 +17,7 @@ public final class Migrator {
     private final Method method;
     private final String label;
     private final Shape earlier;
-    private final MethodHandle invoker;
+    private final Invoker invoker;
 
     private Migrator(Method method, Map<Type, Shape> bindings) {
         this.method = method;
@@ -32,7 +31,7 @@ public final class Migrator {
         } catch (ValueException error) {
             throw error.in(label);
         }
-        invoker = Invokers.of(method);
+        invoker = new Invoker(method);
     }
 
     /** The migrations of a record or a durable class: from form 1, from form 2 and so on. */
@@ -74,7 +73,7 @@ public final class Migrator {
     /** Runs it. A record's has no receiver. */
     public @Nullable Object run(@Nullable Object receiver, @Nullable Object old) {
         try {
-            return Invokers.invoke(invoker, receiver, new Object[] {old});
+            return invoker.invoke(receiver, new Object[] {old});
         } catch (RuntimeException error) {
             throw ValueException.wrongType("the migration " + label + " threw " + error);
         }

@@ -129,25 +129,24 @@ public final class RecordShape implements Shape {
         @Nullable Object[] values = new Object[shapes.size()];
         boolean[] present = new boolean[values.length];
         List<Unknown> unknown = null;
-        Label likely = record.tag() == null ? record.label(0) : SealedShape.TYPE;
-        for (String name; (name = in.nextField(likely)) != null; ) {
-            int index = record.names().indexOf(name);
-            likely = record.label(index + 1);
+
+        for (int index = Labels.UNKNOWN; (index = in.nextField(record.labels(), index + 1)) != ValueReader.NO_MORE; ) {
             if (index >= 0) {
                 if (present[index]) {
-                    throw ValueException.wrongType(describe() + " has the component " + Values.quote(name) + " twice");
+                    throw ValueException.wrongType(describe() + " has the component "
+                            + Values.quote(record.names().get(index)) + " twice");
                 }
-                values[index] = component(in, shapes.get(index), name);
+                values[index] = component(in, shapes.get(index), index);
                 present[index] = true;
-            } else if (name.equals(Cbor.TYPE_FIELD) && in.token() == ItemKind.TEXT) {
+            } else if (in.unknownName().equals(Cbor.TYPE_FIELD) && in.token() == ItemKind.TEXT) {
                 if (isSpeltOut && !in.text().equals(record.tag())) {
                     throw ValueException.wrongType("expected " + describe() + ", but got " + Values.quote(in.text()));
                 }
             } else if (isSpeltOut) {
-                throw noComponent(type, name);
+                throw noComponent(type, in.unknownName());
             } else if (in.token() != ItemKind.NULL) {
                 unknown = unknown == null ? new ArrayList<>() : unknown;
-                unknown.add(in.unknown(name));
+                unknown.add(in.unknown(in.unknownName()));
             }
         }
         for (int i = 0; i < values.length; i++) {
@@ -176,10 +175,11 @@ public final class RecordShape implements Shape {
 
     /** A later version's constructor may round or cut what an earlier one wrote. It can still fill in what has no value. */
     private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present, ValueReader in) {
+        @Nullable Object[] kept = record.components(made);
         for (int i = 0; i < values.length; i++) {
             if (present[i]
                     && values[i] != null
-                    && differ(values[i], record.component(made, i), in)
+                    && differ(values[i], kept[i], in)
                     && !Optional.empty().equals(values[i])) {
                 throw wouldChange(record.names().get(i), in);
             }
@@ -198,11 +198,11 @@ public final class RecordShape implements Shape {
                 "the constructor of " + describe() + " would change " + changed + ". To convert it, add a @Migration");
     }
 
-    private @Nullable Object component(ValueReader in, Shape shape, String name) {
+    private @Nullable Object component(ValueReader in, Shape shape, int index) {
         try {
             return in.value(shape);
         } catch (ValueException error) {
-            throw error.in(describe() + "." + name);
+            throw error.in(describe() + "." + record.names().get(index));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -14,19 +13,18 @@ public final class RecordType {
 
     private final Class<?> type;
     private final @Nullable String tag;
-    private final List<String> names = new ArrayList<>();
-    private final Label[] labels;
-    private final Field[] fields;
+    private final Labels labels;
+    private final FieldAccess fields;
     private final int form;
-    private final MethodHandle constructor;
+    private final Invoker constructor;
 
     private RecordType(Class<?> type) {
         this.type = type;
         this.tag = SealedShape.tagOf(type);
         this.form = Migrator.methodsOf(type).size() + 1;
         RecordComponent[] components = type.getRecordComponents();
-        labels = new Label[components.length];
-        fields = new Field[components.length];
+        List<String> names = new ArrayList<>();
+        List<Field> declared = new ArrayList<>();
         Class<?>[] parameters = new Class<?>[components.length];
         try {
             for (int i = 0; i < components.length; i++) {
@@ -35,12 +33,12 @@ public final class RecordType {
                     throw ValueException.unsupported(type.getSimpleName() + " has two components saved as " + name);
                 }
                 names.add(name);
-                labels[i] = new Label(name);
-                fields[i] = type.getDeclaredField(components[i].getName());
-                fields[i].setAccessible(true);
+                declared.add(type.getDeclaredField(components[i].getName()));
                 parameters[i] = components[i].getType();
             }
-            constructor = Invokers.of(type.getDeclaredConstructor(parameters));
+            labels = new Labels(names);
+            fields = new FieldAccess(declared);
+            constructor = new Invoker(type.getDeclaredConstructor(parameters));
         } catch (ReflectiveOperationException error) {
             throw Shapes.notAValue(type);
         }
@@ -52,7 +50,7 @@ public final class RecordType {
 
     /** The saved names of the components, in order. */
     public List<String> names() {
-        return names;
+        return labels.texts();
     }
 
     /** Its {@linkplain dev.vatline.api.Migration form}. */
@@ -68,30 +66,18 @@ public final class RecordType {
 
     /** Null past the last component. */
     @Nullable
-    Label label(int index) {
-        return index < labels.length ? labels[index] : null;
-    }
-
-    public @Nullable Object component(Object record, int index) {
-        try {
-            return fields[index].get(record);
-        } catch (IllegalAccessException error) {
-            throw Shapes.notAValue(type);
-        }
+    Labels labels() {
+        return labels;
     }
 
     /** In a new array. */
     public @Nullable Object[] components(Object record) {
-        @Nullable Object[] components = new Object[fields.length];
-        for (int i = 0; i < components.length; i++) {
-            components[i] = component(record, i);
-        }
-        return components;
+        return fields.getAll(record);
     }
 
     public Object make(@Nullable Object[] components) {
         try {
-            return Objects.requireNonNull(Invokers.invoke(constructor, null, components));
+            return Objects.requireNonNull(constructor.invoke(null, components));
         } catch (RuntimeException error) {
             throw ValueException.wrongType(type.getSimpleName() + " refused its components: " + error.getMessage());
         }
@@ -100,10 +86,11 @@ public final class RecordType {
     void write(Object record, List<Unknown> unknown, ValueWriter out) {
         out.startFields(form);
         if (tag != null) {
-            out.field(SealedShape.TYPE, tag);
+            out.field(SealedShape.TYPE, 0, tag);
         }
-        for (int i = 0; i < fields.length; i++) {
-            out.field(labels[i], component(record, i));
+        @Nullable Object[] components = components(record);
+        for (int i = 0; i < components.length; i++) {
+            out.field(labels, i, components[i]);
         }
         for (int i = 0; i < unknown.size(); i++) {
             out.field(unknown.get(i));

@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
@@ -22,13 +21,13 @@ public final class RemoteMethod {
     private final @Nullable Shape result;
     private final Executable executable;
 
-    /** Made on first use, since a caller never needs it. */
-    private volatile @Nullable MethodHandle invoker;
+    private final Invoker invoker;
 
     RemoteMethod(Executable executable, Map<Type, Shape> bindings) {
         this.executable = executable;
         String owner = executable.getDeclaringClass().getSimpleName();
         name = SavedNames.of(executable, executable.getName());
+        invoker = new Invoker(executable);
         label = executable instanceof Method ? owner + "." + executable.getName() : "new " + owner;
         try {
             for (Type parameter : executable.getGenericParameterTypes()) {
@@ -129,12 +128,7 @@ public final class RemoteMethod {
 
     /** Runs it, and throws what it throws. A constructor has no receiver. */
     public @Nullable Object invoke(@Nullable Object receiver, @Nullable Object[] arguments) {
-        MethodHandle handle = invoker;
-        if (handle == null) {
-            handle = Invokers.of(executable);
-            invoker = handle;
-        }
-        return Invokers.invoke(handle, receiver, arguments);
+        return invoker.invoke(receiver, arguments);
     }
 
     private ValueException wrongCount(String got) {

@@ -2,6 +2,7 @@ package dev.vatline.values;
 
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -52,13 +53,18 @@ public final class RemoteType {
     });
 
     private final Class<?> type;
-    private final Class<?>[] interfaces;
+    private final Labels names;
+    /** In the order of their names. */
+    private final RemoteMethod[] methods;
+    /** The constructor of the JDK's proxy class, once there has been a proxy. */
+    private volatile @Nullable Constructor<?> proxies;
+
     private final Map<String, RemoteMethod> bySavedName = new HashMap<>();
     private final Map<String, RemoteMethod> byJavaName = new HashMap<>();
 
     private RemoteType(Class<?> type, Map<Type, Shape> arguments) {
         this.type = type;
-        this.interfaces = new Class<?>[] {type};
+
         Map<Type, Shape> bindings = Shapes.inherited(type, arguments);
         Map<String, Method> seen = new HashMap<>();
         for (Method method : type.getMethods()) {
@@ -76,6 +82,8 @@ public final class RemoteType {
             }
             byJavaName.put(method.getName(), remote);
         }
+        names = new Labels(bySavedName.keySet());
+        methods = bySavedName.values().toArray(RemoteMethod[]::new);
     }
 
     /** Throws a {@link ValueException} if a method cannot be called by message. */
@@ -134,7 +142,19 @@ public final class RemoteType {
     }
 
     public Object proxy(InvocationHandler handler) {
-        return Proxy.newProxyInstance(type.getClassLoader(), interfaces, handler);
+        Constructor<?> constructor = proxies;
+        if (constructor == null) {
+            constructor = Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler)
+                    .getClass()
+                    .getConstructors()[0];
+            constructor.setAccessible(true);
+            proxies = constructor;
+        }
+        try {
+            return constructor.newInstance(handler);
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalStateException(error);
+        }
     }
 
     /** Throws a {@link ValueException} if the message is no call that this interface has. */
@@ -147,15 +167,15 @@ public final class RemoteType {
 
     /** Reads the rest of a list as a method's name and its arguments. */
     public Call read(ValueReader in) {
-        String name = in.nextName();
-        RemoteMethod method = bySavedName.get(name);
-        if (method == null) {
+        in.nextItem();
+        int index = in.indexIn(names);
+        if (index == Labels.UNKNOWN) {
             throw new ValueException(
                     ValueException.Kind.UNKNOWN_METHOD,
-                    type.getSimpleName() + " has no method " + Values.quote(name) + "; it has "
+                    type.getSimpleName() + " has no method " + Values.quote(in.text()) + "; it has "
                             + methods().keySet());
         }
-        return new Call(method, method.readArguments(in));
+        return new Call(methods[index], methods[index].readArguments(in));
     }
 
     /** Delivers a message to an object that is not durable. Whatever goes wrong is in the outcome. */

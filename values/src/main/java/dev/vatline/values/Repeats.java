@@ -61,6 +61,11 @@ public final class Repeats {
                 || value instanceof Vector;
     }
 
+    /** Whether it is of one of the commonest classes, which can be changed, have no rules of their own and are no views. */
+    static boolean isPlain(Object value) {
+        return value.getClass() == ArrayList.class || value instanceof byte[];
+    }
+
     /** Each place where a view was written of something that can change, and that was written too. */
     @SuppressWarnings("ReferenceEquality")
     public List<View> views() {
@@ -104,7 +109,7 @@ public final class Repeats {
             note(value, offset);
             containers.add(value);
         }
-        if (Views.behind(value) != null) {
+        if (!isPlain(value) && Views.behind(value) != null) {
             mayBeViews.add(value);
         }
     }

@@ -153,12 +153,12 @@ public final class RoundTrip {
             }
         }
         Snapshot before = Snapshot.of(components);
-        Object again = type.make(components);
+        @Nullable Object[] again = type.components(type.make(components));
         if (before.isOutdated()) {
             throw constructorWouldChange(shape.type(), "a collection");
         }
         for (int i = 0; i < components.length; i++) {
-            if (!isSame(components[i], type.component(again, i))) {
+            if (!isSame(components[i], again[i])) {
                 throw constructorWouldChange(shape.type(), type.names().get(i));
             }
         }
@@ -179,6 +179,9 @@ public final class RoundTrip {
     }
 
     private static void requireNoRulesOfItsOwn(Object collection) {
+        if (Repeats.isPlain(collection)) {
+            return;
+        }
         Object inside = Views.innermost(collection);
         Class<?> type = inside.getClass();
         boolean isMutable = Repeats.isMutable(inside);

@@ -18,9 +18,9 @@ final class SentRecords {
         RecordType type = RecordType.of(record.getClass());
         @Nullable Object[] components = type.components(record);
         Snapshot before = Snapshot.of(components);
-        Object again;
+        @Nullable Object[] again;
         try {
-            again = type.make(components);
+            again = type.components(type.make(components));
         } catch (ValueException _) {
             // A reader that refuses it too says so.
             return;
@@ -29,7 +29,7 @@ final class SentRecords {
             throw RoundTrip.constructorWouldChange(record.getClass(), "a collection");
         }
         for (int i = 0; i < components.length; i++) {
-            if (differ(components[i], type.component(again, i))) {
+            if (differ(components[i], again[i])) {
                 throw RoundTrip.constructorWouldChange(
                         record.getClass(), type.names().get(i));
             }

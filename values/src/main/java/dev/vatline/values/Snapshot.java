@@ -58,6 +58,10 @@ final class Snapshot {
     }
 
     private static boolean isContainer(@Nullable Object value) {
+        if (value instanceof Long || value instanceof Integer || value instanceof String) {
+            // A test for a class is far quicker than one for an interface.
+            return false;
+        }
         return value instanceof Optional<?> optional
                 ? isContainer(optional.orElse(null))
                 : value instanceof Collection

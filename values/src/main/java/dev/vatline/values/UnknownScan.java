@@ -70,13 +70,12 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
         } else if (in.form() > type.form() || in.token() != ItemKind.FIELDS) {
             found.accept(in.unknown(name));
         } else {
-            int index = -1;
-            for (String field; (field = in.nextField(type.label(index + 1))) != null; ) {
-                index = type.names().indexOf(field);
+            for (int index = Labels.UNKNOWN;
+                    (index = in.nextField(type.labels(), index + 1)) != ValueReader.NO_MORE; ) {
                 if (index >= 0) {
-                    item(field, record.components().get(index));
-                } else if (in.token() != ItemKind.NULL && !field.equals(Cbor.TYPE_FIELD)) {
-                    found.accept(in.unknown(field));
+                    item(type.names().get(index), record.components().get(index));
+                } else if (in.token() != ItemKind.NULL && !in.unknownName().equals(Cbor.TYPE_FIELD)) {
+                    found.accept(in.unknown(in.unknownName()));
                 }
             }
         }

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one value. It stands on the first token of the item that is read next. */
 public final class ValueReader {
+    /** The index after the last field. */
+    public static final int NO_MORE = -2;
+
     private final CborReader in;
     private final long[] references;
     private final @Nullable Scope scope;
     private int items;
+    private @Nullable String fieldName;
     private boolean isSaved;
     private @Nullable SharedValues shared;
     private UnknownComponents unknown = UnknownComponents.SKIP;
@@ -92,7 +96,7 @@ public final class ValueReader {
     public @Nullable Object value(Shape shape) {
         count();
         if (token() != ItemKind.NULL) {
-            return content(shape);
+            return shape instanceof Shape.Primitive primitive ? primitive.read(this) : content(shape);
         }
         return !isSaved && shape instanceof Shape.PromiseOf promise ? promise.ofSentNull() : shape.ofNull();
     }
@@ -128,11 +132,14 @@ public final class ValueReader {
 
     /** Moves to the next item of a list, and reads it as the name of a class or a method. */
     public String nextName() {
-        String name = in.nextName();
-        if (name == null) {
-            throw mismatch("a string");
-        }
-        return name;
+        in.next();
+        return text();
+    }
+
+    /** Which of some labels the current item is, or {@link Labels#UNKNOWN}. It must be a string. */
+    public int indexIn(Labels labels) {
+        expect(ItemKind.TEXT, "a string");
+        return in.indexIn(labels);
     }
 
     public void startList() {
@@ -150,19 +157,38 @@ public final class ValueReader {
 
     /** Moves to the next field's value and returns its name, or null after the last. */
     public @Nullable String nextField() {
-        return in.next() == ItemKind.END ? null : valueOf(text());
+        if (in.next() == ItemKind.END) {
+            return null;
+        }
+        String name = text();
+        toValue();
+        return name;
     }
 
-    /** As above, and quicker if the field is the likely one. */
-    public @Nullable String nextField(@Nullable Label likely) {
-        return likely != null && in.takes(likely) ? valueOf(likely.text()) : nextField();
+    /** Moves to the next field's value, and returns the index of its name, {@link Labels#UNKNOWN} or {@link #NO_MORE}. The likely one is quickest. */
+    public int nextField(Labels labels, int likely) {
+        if (in.takes(labels, likely)) {
+            toValue();
+            return likely;
+        }
+        if (likely == 0 && in.takes(SealedShape.TYPE, 0)) {
+            toValue();
+            fieldName = Cbor.TYPE_FIELD;
+        } else {
+            fieldName = nextField();
+        }
+        return fieldName == null ? NO_MORE : labels.indexOf(fieldName);
     }
 
-    private String valueOf(String field) {
+    /** The name of the field that was just found to be unknown. */
+    public String unknownName() {
+        return Objects.requireNonNull(fieldName);
+    }
+
+    private void toValue() {
         if (in.next() == ItemKind.END) {
             throw Cbor.malformed("a field has no value");
         }
-        return field;
     }
 
     /** What stands for an item that is not there. */
@@ -210,7 +236,7 @@ public final class ValueReader {
         return Objects.requireNonNull(scope).handle(name());
     }
 
-    String text() {
+    public String text() {
         expect(ItemKind.TEXT, "a string");
         return in.text();
     }

@@ -134,8 +134,8 @@ public final class ValueWriter {
         value(value);
     }
 
-    public void field(Label name, @Nullable Object value) {
-        out.raw(name.encoded());
+    public void field(Labels names, int index, @Nullable Object value) {
+        names.write(index, out);
         value(value);
     }
 
@@ -173,10 +173,10 @@ public final class ValueWriter {
         RecordType.of(record.getClass()).write(record, unknown, this);
     }
 
-    /** Writes a string. */
-    public void label(Label text) {
+    /** Writes the first of some labels as a string. */
+    public void label(Labels text) {
         count();
-        out.raw(text.encoded());
+        text.write(0, out);
     }
 
     public void endFields() {
@@ -191,20 +191,31 @@ public final class ValueWriter {
 
     public void value(@Nullable Object value) {
         count();
+        // The usual values are told apart here, since a switch on types costs more than writing them.
+        if (value instanceof Long || value instanceof Integer) {
+            out.number(((Number) value).longValue());
+        } else if (value instanceof String text) {
+            out.text(text);
+        } else if (value instanceof Boolean flag) {
+            out.single(flag ? Cbor.TRUE : Cbor.FALSE);
+        } else if (value instanceof Double number) {
+            out.number(number.doubleValue());
+        } else if (value instanceof NamedPromise<?> promise) {
+            reference(promise.handle());
+        } else if (value == null) {
+            out.single(Cbor.NULL);
+        } else {
+            otherValue(value);
+        }
+    }
+
+    private void otherValue(Object value) {
         switch (value) {
-            case null -> out.single(Cbor.NULL);
-            case String text -> out.text(text);
-            case Long number -> out.number(number.longValue());
-            case Integer number -> out.number(number.longValue());
-            case byte[] data -> compound(data);
-            case Boolean flag -> out.single(flag ? Cbor.TRUE : Cbor.FALSE);
             case Ready.Fulfilled<?> promise -> settled(promise.value());
-            case Remote remote -> reference(References.exported(remote, scope));
             case NamedResolver<?> resolver -> resolver(resolver);
-            case Record record -> compound(record);
+            case Remote remote -> reference(References.exported(remote, scope));
             case Enum<?> constant -> EnumShape.of(constant.getDeclaringClass()).write(constant, this);
-            case Collection<?> items -> compound(items);
-            case Map<?, ?> map -> compound(map);
+            case byte[] _, Record _, Collection<?> _, Map<?, ?> _ -> compound(value);
             case Optional<?> optional -> value(optional.orElse(null));
             default -> rareValue(value);
         }
@@ -213,12 +224,16 @@ public final class ValueWriter {
     private void compound(Object value) {
         int offset = out.size();
         int mutableCount = repeats == null ? 0 : repeats.mutableCount();
-        switch (value) {
-            case Record record -> record(record, kept == null ? List.of() : kept.toWrite(record));
-            case byte[] data -> out.bytes(Cbor.BYTES, data);
-            case Collection<?> items -> items(items);
-            case Map<?, ?> map -> entries(map);
-            default -> array(value);
+        if (value instanceof Record) {
+            record(value, kept == null ? List.of() : kept.toWrite(value));
+        } else if (value instanceof byte[] data) {
+            out.bytes(Cbor.BYTES, data);
+        } else if (value instanceof Collection<?> items) {
+            items(items);
+        } else if (value instanceof Map<?, ?> map) {
+            entries(map);
+        } else {
+            array(value);
         }
         if (keepsSharing) {
             repeats = repeats == null ? new Repeats() : repeats;
@@ -239,7 +254,6 @@ public final class ValueWriter {
 
     private void rareValue(Object value) {
         switch (value) {
-            case Double number -> out.number(number.doubleValue());
             case Float number -> out.number(number.floatValue());
             case Short number -> out.number(number.longValue());
             case Byte number -> out.number(number.longValue());

@@ -11,6 +11,8 @@ import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.FieldTransform;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -19,10 +21,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,16 +53,18 @@ public final class Initializers {
     /** One with this prefix, a form and a field says that the migration from that form starts by assigning it. */
     private static final String OVERWRITTEN = "$overwritten$";
 
+    /** One with this prefix marks a field that was final in the source. */
+    private static final String FINAL = "$final$";
+
     /** An empty method of this name marks a class that has the others. */
     private static final String ADDED = "$initializers";
 
     private static final int FLAGS = ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
-    private static final Set<String> NEVER_DURABLE = Set.of("java/lang/Object", "java/lang/Record", "java/lang/Enum");
 
     private static final ClassValue<Map<String, Method>> METHODS = new PerClass<>(type -> {
         Map<String, Method> methods = new HashMap<>();
         for (Method method : holder(type).getDeclaredMethods()) {
-            if (Stream.of(INITIAL, CONSTRUCTED, VARIABLE, OVERWRITTEN).anyMatch(method.getName()::startsWith)) {
+            if (Stream.of(INITIAL, CONSTRUCTED, VARIABLE, OVERWRITTEN, FINAL).anyMatch(method.getName()::startsWith)) {
                 method.setAccessible(true);
                 methods.put(method.getName(), method);
             }
@@ -71,18 +75,32 @@ public final class Initializers {
     private Initializers() {}
 
     /**
-     * A class that is being metered, with the methods added.
+     * A durable class that is being metered, with the methods added. Its fields stop being final, so that loading an object needs
+     * no reflection.
      *
      * @param asksTheTime given a class and a field, whether its initializer may do so by way of another class
      */
     public static ClassModel addTo(ClassModel model, ClassFile files, BiPredicate<String, String> asksTheTime) {
-        if (model.superclass()
-                .map(parent -> NEVER_DURABLE.contains(parent.asInternalName()))
-                .orElse(true)) {
-            return model;
-        }
-        return files.parse(
-                files.transformClass(model, ClassTransform.endHandler(out -> addMethods(model, asksTheTime, out))));
+        ClassTransform opening = (out, element) -> {
+            if (element instanceof FieldModel field
+                    && (field.flags().flagsMask() & (ClassFile.ACC_FINAL | ClassFile.ACC_STATIC))
+                            == ClassFile.ACC_FINAL) {
+                addMark(FINAL + field.fieldName(), out);
+                out.transformField(
+                        field,
+                        FieldTransform.endHandler(
+                                copy -> copy.withFlags(field.flags().flagsMask() & ~ClassFile.ACC_FINAL)));
+            } else {
+                out.with(element);
+            }
+        };
+        return files.parse(files.transformClass(
+                model, opening.andThen(ClassTransform.endHandler(out -> addMethods(model, asksTheTime, out)))));
+    }
+
+    /** Whether the source declares the field final. */
+    public static boolean isFinal(Field field) {
+        return Modifier.isFinal(field.getModifiers()) || isMarked(field, FINAL);
     }
 
     /** Whether a constructor of this class or of an ancestor sets the field in a way that cannot be repeated without it. */

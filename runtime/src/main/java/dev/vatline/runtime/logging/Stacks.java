@@ -12,7 +12,7 @@ public final class Stacks {
     private static final int SAVED_CHARS = 8000;
     private static final int HEADING_CHARS = 500;
     private static final List<String> TURN_STARTERS =
-            List.of("dev.vatline.values.Invokers", "dev.vatline.runtime.vat.TurnRunner");
+            List.of("dev.vatline.values.Invoker", "dev.vatline.runtime.vat.TurnRunner");
 
     private Stacks() {}
 

@@ -4,8 +4,10 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.Labels;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.InaccessibleObjectException;
@@ -28,6 +30,10 @@ public final class LoadedProgram implements MeteredCode {
     private static final Pattern MEMBER_AT_FAULT = Pattern.compile("(?:field )?[^ .]+\\.([^ .:]+): ");
 
     private final Map<String, ObjectType> durableTypes = new TreeMap<>();
+    /** The same, as turns look for them. */
+    private Labels savedNames = new Labels(List.of());
+
+    private ObjectType[] typesInOrder = {};
 
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
@@ -228,6 +234,12 @@ public final class LoadedProgram implements MeteredCode {
     }
 
     @Override
+    public ObjectType typeAt(ValueReader in) {
+        int index = in.indexIn(savedNames);
+        return index == Labels.UNKNOWN ? MeteredCode.super.typeAt(in) : typesInOrder[index];
+    }
+
+    @Override
     public String savedName(ObjectType type) {
         return type.savedName();
     }
@@ -308,5 +320,7 @@ public final class LoadedProgram implements MeteredCode {
             }
         }
         ProgramRefused.throwIfAny(problems);
+        savedNames = new Labels(durableTypes.keySet());
+        typesInOrder = durableTypes.values().toArray(ObjectType[]::new);
     }
 }

@@ -11,8 +11,27 @@ import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.*;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -60,9 +79,11 @@ final class Metering implements CodeTransform {
             ClassHierarchyResolver hierarchy,
             boolean canLock,
             Confinement confinement,
-            TimelessCode timeless) {
+            TimelessCode timeless,
+            boolean isDurable) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-        ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files, timeless::mayAskTheTime), files);
+        ClassModel expanded = MethodReferences.expand(
+                isDurable ? Initializers.addTo(model, files, timeless::mayAskTheTime) : model, files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
         ClassModel confined = confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the confined and metered form of one jar's classes: its own at once, and a library's when it is first needed. */
@@ -62,7 +63,10 @@ final class Rewriter {
     /** Throws {@link ProgramRefused} if it cannot be done. */
     void addOwn(String internalName, ClassModel model, SourceLines places, TimelessCode code) {
         try {
-            own.put(internalName, Metering.rewrite(model, hierarchy, isTrusted, new Confinement(this), code));
+            own.put(
+                    internalName,
+                    Metering.rewrite(
+                            model, hierarchy, isTrusted, new Confinement(this), code, isDurable(internalName)));
         } catch (IllegalArgumentException error) {
             throw new ProgramRefused(places.ofClass(internalName) + ": " + unmetered(error));
         }
@@ -83,7 +87,12 @@ final class Rewriter {
                 return null;
             }
             byte[] bytes = Metering.rewrite(
-                    model, hierarchy, true, new Confinement(this), new TimelessCode(Map.of(internalName, model)));
+                    model,
+                    hierarchy,
+                    true,
+                    new Confinement(this),
+                    new TimelessCode(Map.of(internalName, model)),
+                    isDurable(internalName));
             ofLibraries.put(internalName, bytes);
             return bytes;
         } catch (IllegalArgumentException error) {
@@ -107,6 +116,12 @@ final class Rewriter {
             owner = outline.parent;
         }
         return owner;
+    }
+
+    private boolean isDurable(String internalName) {
+        return Stream.iterate(outlineOf(internalName), Objects::nonNull, outline -> outlineOf(outline.parent))
+                .limit(MAX_HIERARCHY_DEPTH)
+                .anyMatch(outline -> outline.parent.equals(SourceLines.nameOf(Durable.class)));
     }
 
     private @Nullable Outline outlineOf(String internalName) {

@@ -17,7 +17,6 @@ import dev.vatline.values.SealedShape;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -163,7 +162,7 @@ final class SchemaBuilder {
         boolean isMeant = code.doesNothing(type.migrations().getLast());
         type.slots().forEach((name, slot) -> {
             Field field = slot.field();
-            boolean couldBeSet = !Modifier.isFinal(field.getModifiers())
+            boolean couldBeSet = !Initializers.isFinal(field)
                     || (!field.getType().isPrimitive() && slot.shape().ofAbsent() != null);
             mark(
                     Schema.fieldPath(Schema.formPath(type.savedName(), form), name),

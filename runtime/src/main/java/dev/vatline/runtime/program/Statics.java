@@ -1,7 +1,7 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.program.Constancy.Changeable;
-import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.FieldAccess;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractCollection;
@@ -142,7 +142,7 @@ final class Statics {
 
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         field.setAccessible(true);
-        Object value = ObjectType.get(field, owner);
+        Object value = FieldAccess.get(field, owner);
         int levels = constancy.openLevels(value);
         if (value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
             for (Site site : loadsInTurns(field)) {

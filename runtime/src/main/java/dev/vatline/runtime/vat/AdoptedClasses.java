@@ -34,7 +34,7 @@ public record AdoptedClasses(String program, Map<String, Set<String>> members, M
     void requireFit(LiveObject object, List<ObjectType.Slot> missing, int form, TurnScope scope) {
         ObjectType type = object.type();
         for (ObjectType.Slot slot : missing) {
-            if (!cameLater(type, slot.label().text()) && !type.isOverwritten(slot.field(), form)) {
+            if (!cameLater(type, slot.name()) && !type.isOverwritten(slot.field(), form)) {
                 throw ValueException.wrongType(
                                 "the object was saved without it, on the class path: mark it @SavedAs if it"
                                         + " was renamed, or begin a @Migration from form " + form + " by assigning it")

@@ -2,6 +2,7 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
 import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,11 @@ public interface Code {
      * @throws ValueException if there is none
      */
     Class<?> durableClass(String savedName);
+
+    /** The same, for the name on which a reader stands. */
+    default ObjectType typeAt(ValueReader in) {
+        return ObjectType.of(durableClass(in.text()));
+    }
 
     /**
      * The name under which an object's class is saved. A class path cannot be searched for {@link SavedAs}, so there it

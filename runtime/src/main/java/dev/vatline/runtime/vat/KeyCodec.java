@@ -48,15 +48,24 @@ public final class KeyCodec {
 
     private static final int ESCAPED_ZERO = 0xFF;
 
+    private static final int USUAL_KEY_BYTES = 24;
+
+    private final byte[] table;
     private final Shape shape;
 
-    KeyCodec(Shape shape) {
+    KeyCodec(String table, Shape shape) {
+        this.table = table.getBytes(StandardCharsets.UTF_8);
         this.shape = shape;
         check(shape, 0);
     }
 
     public Shape shape() {
         return shape;
+    }
+
+    /** An encoder with the table's name in it. */
+    Encoder startWhole() {
+        return new Encoder(table.length + USUAL_KEY_BYTES).raw(table, 0, table.length);
     }
 
     /** Writes a key, and adds the names in it to {@code mentioned}. */
@@ -119,17 +128,21 @@ public final class KeyCodec {
     private static void write(Shape shape, @Nullable Object key, Encoder out, Scope scope, List<Long> mentioned) {
         if (key == null) {
             throw ValueException.wrongType("a table's key cannot be null, or contain one");
+        } else if (shape instanceof Scalar scalar) {
+            writeScalar(scalar, key, out);
+            return;
         } else if (key instanceof Timer timer) {
             scope.writing(timer);
         }
         switch (shape) {
             case Shape.Primitive primitive -> writeScalar(primitive.scalar(), key, out);
-            case Scalar scalar -> writeScalar(scalar, key, out);
+
             case ConvertedShape converted -> write(converted.saved(), converted.save(key), out, scope, mentioned);
             case EnumShape constants -> writeScalar(Scalar.STRING, constants.nameOf((Enum<?>) key), out);
             case RecordShape record -> {
-                for (int i = 0; i < record.components().size(); i++) {
-                    write(record.components().get(i), record.record().component(key, i), out, scope, mentioned);
+                @Nullable Object[] parts = record.record().components(key);
+                for (int i = 0; i < parts.length; i++) {
+                    write(record.components().get(i), parts[i], out, scope, mentioned);
                 }
             }
             default -> {

@@ -57,13 +57,15 @@ final class LiveObject {
         instance = object;
     }
 
-    /** Makes the instance, with its tables but none of its other fields. */
-    void restore(TurnScope scope) {
+    /** Makes the instance, and its tables. {@code values} has those of its slots, and room for the tables. */
+    void restore(@Nullable Object[] values, TurnScope scope) {
         Durable<?> object = type.allocate();
         instance = object;
+        int next = type.slotsInOrder().length;
         for (ObjectType.TableSlot table : type.tablesInOrder()) {
-            ObjectType.set(table.field(), object, new RowTable<>(scope, object, table));
+            values[next++] = new RowTable<>(scope, object, table);
         }
+        type.fields().setAll(object, values);
     }
 
     @Nullable
@@ -74,8 +76,7 @@ final class LiveObject {
     /** The interface that can be called. Asking fixes it. */
     RemoteType exported() {
         if (exported == null) {
-            exported =
-                    chosenInterface == null ? RemoteType.exportedBy(type.type()) : RemoteType.of(chosen(), type.type());
+            exported = chosenInterface == null ? type.soleInterface() : RemoteType.of(chosen(), type.type());
         }
         return exported;
     }
@@ -108,8 +109,7 @@ final class LiveObject {
 
     /** The values of the fields that are saved. */
     Stream<@Nullable Object> fields() {
-        return Arrays.stream(type.slotsInOrder())
-                .<@Nullable Object>map(slot -> ObjectType.get(slot.field(), instance()));
+        return Arrays.stream(type.fields().getAll(instance()), 0, type.slotsInOrder().length);
     }
 
     List<Unknown> unknownFields() {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.FieldAccess;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.ValueException;
 import java.util.Arrays;
@@ -44,8 +45,8 @@ final class LiveViews {
     @SuppressWarnings("ReferenceEquality")
     private static Optional<String> fieldThatHolds(Object value, LiveObject object) {
         return Arrays.stream(object.type().slotsInOrder())
-                .filter(slot -> ObjectType.get(slot.field(), object.instance()) == value)
-                .map(slot -> slot.label().text())
+                .filter(slot -> FieldAccess.get(slot.field(), object.instance()) == value)
+                .map(slot -> slot.name())
                 .findFirst();
     }
 }

@@ -5,7 +5,9 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.ConvertedShape;
-import dev.vatline.values.Label;
+import dev.vatline.values.FieldAccess;
+import dev.vatline.values.Instances;
+import dev.vatline.values.Labels;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.PerClass;
 import dev.vatline.values.RemoteType;
@@ -24,19 +26,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is saved of a {@link Durable} class, and what can be called on it. */
 public final class ObjectType {
     /** A field that is saved with the object. */
-    public record Slot(int index, Label label, Field field, Shape shape) {}
+    public record Slot(int index, String name, Field field, Shape shape) {}
 
     /**
      * A field that is a table.
      *
      * @param isMutable whether a program could change one of its values in place
      */
-    public record TableSlot(String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {}
+    public record TableSlot(int index, String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {}
 
     private static final ClassValue<ObjectType> TYPES = new PerClass<>(ObjectType::new);
 
@@ -46,11 +49,19 @@ public final class ObjectType {
     private final Map<String, TableSlot> tables = new LinkedHashMap<>();
     private final Slot[] slotsInOrder;
     private final TableSlot[] tablesInOrder;
-    private final Label savedLabel;
+    private final Labels savedLabel;
+    private final Labels slotNames;
+    /** The slots, and then the tables. */
+    private final FieldAccess fields;
+    /** Null until it is first needed. */
+    private volatile @Nullable RemoteType soleInterface;
+
     private final Map<Type, Shape> bindings;
     private final List<Migrator> migrations;
     private final @Nullable RemoteType steps;
     private final Constructor<?> blank;
+    private final @Nullable Object[] zeros;
+    private final Shape[] shapes;
 
     private ObjectType(Class<?> type) {
         this.type = type;
@@ -75,9 +86,19 @@ public final class ObjectType {
         }
         slotsInOrder = slots.values().toArray(Slot[]::new);
         tablesInOrder = tables.values().toArray(TableSlot[]::new);
-        savedLabel = new Label(savedName);
+        savedLabel = Labels.of(savedName);
+        slotNames = new Labels(slots.keySet());
+        fields = new FieldAccess(Stream.concat(
+                        slots.values().stream().map(Slot::field),
+                        tables.values().stream().map(TableSlot::field))
+                .toList());
+        zeros = new Object[slots.size() + tables.size()];
+        slots.values()
+                .forEach(slot ->
+                        zeros[slot.index] = slot.shape instanceof Shape.Primitive primitive ? primitive.zero() : null);
+        shapes = slots.values().stream().map(Slot::shape).toArray(Shape[]::new);
         steps = stepsOf(type);
-        blank = blankConstructor(type);
+        blank = Instances.blank(type);
     }
 
     /** Throws a {@link ValueException} if the class cannot be saved. */
@@ -131,8 +152,35 @@ public final class ObjectType {
     }
 
     /** The label for a name that this class is saved under. */
-    Label label(String name) {
-        return name.equals(savedName) ? savedLabel : new Label(name);
+    Labels label(String name) {
+        return name.equals(savedName) ? savedLabel : Labels.of(name);
+    }
+
+    Labels slotNames() {
+        return slotNames;
+    }
+
+    FieldAccess fields() {
+        return fields;
+    }
+
+    /** Throws unless the class has exactly one remote interface. */
+    RemoteType soleInterface() {
+        RemoteType known = soleInterface;
+        if (known == null) {
+            known = RemoteType.exportedBy(type);
+            soleInterface = known;
+        }
+        return known;
+    }
+
+    boolean hasSoleInterface() {
+        return soleInterface != null || RemoteType.implementedBy(type).size() == 1;
+    }
+
+    /** Those of the slots. */
+    Shape[] shapes() {
+        return shapes;
     }
 
     Slot[] slotsInOrder() {
@@ -165,28 +213,18 @@ public final class ObjectType {
         return all;
     }
 
+    /** What its {@linkplain #fields fields} are before anything has set them, in a new array. */
+    @Nullable
+    Object[] zeros() {
+        return zeros.clone();
+    }
+
     /** An instance on which no constructor has run. */
     Durable<?> allocate() {
         try {
             return (Durable<?>) blank.newInstance();
         } catch (ReflectiveOperationException error) {
             throw new IllegalStateException("cannot allocate " + savedName, error);
-        }
-    }
-
-    public static @Nullable Object get(Field field, @Nullable Object instance) {
-        try {
-            return field.get(instance);
-        } catch (IllegalAccessException error) {
-            throw new IllegalStateException(error);
-        }
-    }
-
-    static void set(Field field, Object instance, @Nullable Object value) {
-        try {
-            field.set(instance, value);
-        } catch (IllegalAccessException error) {
-            throw new IllegalStateException(error);
         }
     }
 
@@ -199,17 +237,15 @@ public final class ObjectType {
             if (name.isEmpty() || name.chars().anyMatch(Character::isISOControl)) {
                 throw ValueException.unsupported("its saved name is empty or has a control character");
             }
-            field.setAccessible(true);
+
             if (field.getGenericType() instanceof ParameterizedType table && field.getType() == Table.class) {
                 Type[] arguments = table.getActualTypeArguments();
-                KeyCodec keys = new KeyCodec(Shapes.of(arguments[0], bindings));
+                KeyCodec keys = new KeyCodec(name, Shapes.of(arguments[0], bindings));
                 Shape values = Shapes.of(arguments[1], bindings);
                 boolean isMutable = Shapes.anyPart(values, Contents::isContainer);
-                tables.put(name, new TableSlot(name, field, keys, values, isMutable));
+                tables.put(name, new TableSlot(tables.size(), name, field, keys, values, isMutable));
             } else {
-                slots.put(
-                        name,
-                        new Slot(slots.size(), new Label(name), field, Shapes.of(field.getGenericType(), bindings)));
+                slots.put(name, new Slot(slots.size(), name, field, Shapes.of(field.getGenericType(), bindings)));
             }
         } catch (ValueException error) {
             throw error.in("field " + type.getSimpleName() + "." + field.getName());
@@ -243,19 +279,5 @@ public final class ObjectType {
         return index >= 0 && type.getGenericSuperclass() instanceof ParameterizedType parent
                 ? parent.getActualTypeArguments()[index]
                 : inParent;
-    }
-
-    /** The JDK supports this class for libraries that restore objects, but the compiler warns of any mention of it. */
-    private static Constructor<?> blankConstructor(Class<?> type) {
-        try {
-            Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-            return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                    .invoke(
-                            factory.getMethod("getReflectionFactory").invoke(null),
-                            type,
-                            Object.class.getConstructor());
-        } catch (ReflectiveOperationException error) {
-            throw new IllegalStateException("this JDK lacks the module jdk.unsupported", error);
-        }
     }
 }

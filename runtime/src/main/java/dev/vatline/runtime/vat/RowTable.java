@@ -8,6 +8,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.values.FieldAccess;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
 import dev.vatline.values.UnknownScan;
@@ -41,7 +42,6 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** The values of settled promises travel with the rows that mention them, though the turn does not read them. */
     private static final int HANDED_OUT_SETTLED_BYTES = 1 << 20;
 
-    private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] LOWEST = {KeyCodec.START};
     private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
     private static final byte[] PAST_ALL_NAMES = {(byte) 0xFF};
@@ -61,6 +61,8 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** By whole key. Empty is a removal. */
     private NavigableMap<byte[], Optional<Value>> changes = NO_CHANGES;
 
+    private boolean isChanged;
+
     /** The rows that were read as records with unknown components, by whole key. */
     private @Nullable Map<byte[], Object> partlyKnown;
 
@@ -76,8 +78,7 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** The key under which the kernel has a row. */
     public static byte[] wholeKey(ObjectType.TableSlot table, Object key, Scope scope, List<Long> mentioned) {
-        byte[] name = table.name().getBytes(StandardCharsets.UTF_8);
-        Encoder out = new Encoder(name.length + USUAL_KEY_BYTES).raw(name, 0, name.length);
+        Encoder out = table.keys().startWhole();
         table.keys().write(key, out, scope, mentioned);
         if (out.size() > Limits.KEY_BYTES) {
             throw new ValueException(
@@ -217,8 +218,7 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** Rows are saved under their field's name, so giving a field another table would last only for this turn. */
     @SuppressWarnings("ReferenceEquality")
-    static void requireOwn(Durable<?> object, ObjectType.TableSlot slot, TurnScope scope) {
-        Object held = ObjectType.get(slot.field(), object);
+    static void requireOwn(Durable<?> object, ObjectType.TableSlot slot, @Nullable Object held, TurnScope scope) {
         RowTable<?, ?> table = held instanceof RowTable<?, ?> ours ? ours : null;
         boolean isForeign = held != null && (table == null || table.owner != object || table.slot() != slot);
         if (isForeign || ((table == null || table.isNew) && scope.isSaved(object) && hasSavedRows(slot, scope))) {
@@ -261,10 +261,11 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** Adds this turn's changes to its acts. */
     @SuppressWarnings("ReferenceEquality")
     void save() {
-        if (ObjectType.get(slot().field(), owner) != this) {
+        LiveObject live = scope.live(owner);
+        if (live.type().fields().getAll(owner)[live.type().slotsInOrder().length + slot().index()] != this) {
             throw assigned(slot());
         }
-        long object = scope.live(owner).name();
+        long object = live.name();
         changes.forEach((key, row) -> scope.add(
                 new Act.Put(object, key, row.orElse(null)),
                 key.length + row.map(Value::sizeBytes).orElse(0)));
@@ -310,14 +311,14 @@ public final class RowTable<K, V> implements Table<K, V> {
     }
 
     private @Nullable Value row(byte[] whole) {
-        if (changes.containsKey(whole)) {
+        if (isChanged && changes.containsKey(whole)) {
             return changes.get(whole).orElse(null);
         }
         return scope.isSaved(owner) ? scope.delivery().row(whole) : null;
     }
 
     private void change(byte[] whole, Optional<Value> row, @Nullable V value) {
-        if (changes.isEmpty()) {
+        if (!isChanged) {
             scope.changed(this, owner);
             changes = new TreeMap<>(Arrays::compareUnsigned);
         }
@@ -325,6 +326,7 @@ public final class RowTable<K, V> implements Table<K, V> {
             scope.copies().put(this, whole, value);
         }
         changes.put(whole, row);
+        isChanged = true;
     }
 
     @SuppressWarnings("unchecked")
@@ -382,7 +384,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     private ObjectType.TableSlot slot() {
         if (slot == null) {
             slot = ObjectType.of(owner.getClass()).tables().values().stream()
-                    .filter(table -> ObjectType.get(table.field(), owner) == this)
+                    .filter(table -> FieldAccess.get(table.field(), owner) == this)
                     .findFirst()
                     .orElseThrow(() -> ValueException.unsupported("table() must be the initial value of a field"));
         }

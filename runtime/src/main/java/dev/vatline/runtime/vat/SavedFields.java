@@ -2,6 +2,8 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.values.FieldAccess;
+import dev.vatline.values.Labels;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RecordShape;
 import dev.vatline.values.RoundTrip;
@@ -37,32 +39,32 @@ final class SavedFields {
                 ? NOTHING
                 : earlier.components().stream().map(Shape::ofAbsent).toArray();
         Set<String> takenNames = earlier == null ? Set.of() : new HashSet<>();
-        ObjectType.Slot[] slots = object.type().slotsInOrder();
-        boolean[] isPresent = new boolean[slots.length];
+        Shape[] shapes = object.type().shapes();
+        @Nullable Object[] values = object.type().zeros();
+        boolean[] isPresent = new boolean[shapes.length];
         int present = 0;
-        int next = 0;
-        for (String name; (name = in.nextField(next < slots.length ? slots[next].label() : null)) != null; ) {
-            ObjectType.Slot slot =
-                    next < slots.length && slots[next].label().text().equals(name)
-                            ? slots[next]
-                            : object.type().slots().get(name);
+        for (int index = Labels.UNKNOWN;
+                (index = in.nextField(object.type().slotNames(), index + 1)) != ValueReader.NO_MORE; ) {
+            String unknown = index == Labels.UNKNOWN ? in.unknownName() : null;
             try {
-                if (earlier != null && earlier.record().names().contains(name)) {
-                    take(in, earlier, earlier.record().names().indexOf(name), taken);
-                    takenNames.add(name);
-                } else if (slot == null) {
-                    object.keep(in.unknown(name));
+                int place = earlier == null ? -1 : earlier.record().names().indexOf(nameOf(object, index, unknown));
+                if (earlier != null && place >= 0) {
+                    take(in, earlier, place, taken);
+                    takenNames.add(nameOf(object, index, unknown));
+                } else if (unknown != null) {
+                    object.keep(in.unknown(unknown));
                 } else {
-                    ObjectType.set(slot.field(), object.instance(), in.value(slot.shape()));
-                    isPresent[slot.index()] = true;
+                    values[index] = in.value(shapes[index]);
+                    isPresent[index] = true;
                     present++;
-                    next = slot.index() + 1;
                 }
             } catch (ValueException error) {
-                throw error.in(SavedState.place(object.type(), name));
+                throw error.in(SavedState.place(object.type(), nameOf(object, index, unknown)));
             }
         }
-        List<ObjectType.Slot> missing = present < slots.length ? missing(object.type(), isPresent) : List.of();
+        object.restore(values, scope);
+        scope.begin(object);
+        List<ObjectType.Slot> missing = present < shapes.length ? missing(object.type(), isPresent) : List.of();
         if (unchecked != null) {
             unchecked.requireFit(object, missing, form, scope);
         }
@@ -89,6 +91,10 @@ final class SavedFields {
                 new UnknownScan(in, found).item(name, slot.shape());
             }
         }
+    }
+
+    private static String nameOf(LiveObject object, int slot, @Nullable String unknown) {
+        return unknown == null ? object.type().slotsInOrder()[slot].name() : unknown;
     }
 
     /** Null if the fields are in the class's own form. */
@@ -135,9 +141,9 @@ final class SavedFields {
                     throw ValueException.wrongType(
                             "the object was saved without it, and only its constructor sets it: add a @Migration");
                 }
-                ObjectType.set(slot.field(), object.instance(), firstValue(slot, object, form));
+                FieldAccess.set(slot.field(), object.instance(), firstValue(slot, object, form));
             } catch (ValueException error) {
-                throw error.in(SavedState.place(type, slot.label().text()));
+                throw error.in(SavedState.place(type, slot.name()));
             }
         }
     }

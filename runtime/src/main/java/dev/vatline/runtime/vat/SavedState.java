@@ -1,10 +1,11 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.values.Label;
+import dev.vatline.values.Labels;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Scope;
+import dev.vatline.values.Shape;
 import dev.vatline.values.SharedValues;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
@@ -36,7 +37,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(new Label(className), interfaceName, VERSION, out);
+            writeHeader(Labels.of(className), interfaceName, VERSION, out);
             out.value(null);
             out.endList();
         });
@@ -52,8 +53,11 @@ public final class SavedState {
     }
 
     static Value write(LiveObject object, Code code, TurnScope scope) {
+        Shape[] shapes = object.type().shapes();
+        @Nullable Object[] values = object.type().fields().getAll(object.instance());
+        int next = shapes.length;
         for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
-            RowTable.requireOwn(object.instance(), table, scope);
+            RowTable.requireOwn(object.instance(), table, values[next++], scope);
         }
         @Nullable Repeats[] noted = new Repeats[1];
         Value state = ValueWriter.write(scope, out -> {
@@ -62,13 +66,13 @@ public final class SavedState {
             out.restore(scope.kept());
             out.keepSharing();
             out.startFields(object.type().form());
-            for (ObjectType.Slot slot : object.type().slotsInOrder()) {
+            for (int i = 0; i < shapes.length; i++) {
                 try {
-                    Object value = ObjectType.get(slot.field(), object.instance());
-                    out.field(slot.label(), value);
-                    RoundTrip.require(value, slot.shape());
+                    out.field(object.type().slotNames(), i, values[i]);
+                    RoundTrip.require(values[i], shapes[i]);
                 } catch (ValueException error) {
-                    throw error.in(place(object.type(), slot.label().text()));
+                    throw error.in(
+                            place(object.type(), object.type().slotsInOrder()[i].name()));
                 }
             }
             for (int i = 0; i < object.unknownFields().size(); i++) {
@@ -113,7 +117,7 @@ public final class SavedState {
                 in.nextField();
                 values.add(in.value(slot.shape()));
                 if (shared != null) {
-                    shared.requireAllShared(() -> place(type, slot.label().text()));
+                    shared.requireAllShared(() -> place(type, slot.name()));
                 }
             }
             return values;
@@ -152,13 +156,13 @@ public final class SavedState {
                 throw ValueException.unsupported("the object was saved by a newer version of Vatline");
             }
             AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
-            String className = in.nextName();
-            ObjectType type = ObjectType.of(code.durableClass(
-                    unchecked == null ? className : unchecked.savedNames().getOrDefault(className, className)));
+            in.nextItem();
+            ObjectType type = unchecked == null
+                    ? code.typeAt(in)
+                    : ObjectType.of(code.durableClass(unchecked.savedNames().getOrDefault(in.text(), in.text())));
             LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
             if (in.nextItem() && !in.isNull()) {
-                object.restore(scope);
-                scope.begin(object);
+
                 in.onUnknown(scope.kept());
                 in.share(sharedIn(state));
                 SavedFields.read(in, object, unchecked, scope);
@@ -192,7 +196,7 @@ public final class SavedState {
         });
     }
 
-    private static void writeHeader(Label className, @Nullable String interfaceName, int version, ValueWriter out) {
+    private static void writeHeader(Labels className, @Nullable String interfaceName, int version, ValueWriter out) {
         out.startList(USUAL_ITEMS);
         out.value(version);
         out.label(className);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class TurnRunner {
 
     /** The class that calls a program's methods. */
-    private static final String INVOKER = "dev.vatline.values.Invokers";
+    private static final String INVOKER = "dev.vatline.values.Invoker";
 
     /** The name of the loader of a deployed program's libraries. */
     public static final String LIBRARY_LOADER = "vat-library";
@@ -80,7 +80,7 @@ public final class TurnRunner {
             Function<TurnScope, Directory> directories) {
         return guarded(directories, () -> {
             LiveObject object = new LiveObject(delivery.object(), ObjectType.of(type), null);
-            object.restore(scope);
+            object.restore(object.type().zeros(), scope);
             object.exportParts(RemoteType.of(remote));
             H host = type.cast(object.instance());
             return deliver(object, SavedState.write(object, code, scope), method -> parts.apply(host, method));
@@ -181,7 +181,7 @@ public final class TurnRunner {
             return Construction.read(object.type().type(), delivery.message(), scope);
         }
         if (delivery.isContinuation()) {
-            if (RemoteType.implementedBy(object.type().type()).size() == 1 || object.chosenInterface() != null) {
+            if (object.type().hasSoleInterface() || object.chosenInterface() != null) {
                 object.exported();
             }
             RemoteType steps = object.type().steps();
