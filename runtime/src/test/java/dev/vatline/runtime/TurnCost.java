@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Value;
@@ -83,6 +84,32 @@ public final class TurnCost {
         }
     }
 
+    /** As users deploy it. */
+    private static final String DEPLOYED = """
+            record Terms(String name, long seed, List<Integer> regions, int limit) {}
+            record Entry(String account, long cents) {}
+            record Checked(String account, long cents) { Checked { Objects.requireNonNull(account); } }
+            interface Api extends Remote {
+                Promise<Long> pay(long id); void post(List<Entry> entries); void check(List<Checked> entries);
+            }
+            interface Steps { void paid(Promise<Long> answer, long id); }
+            public class App extends Durable<Steps> implements Api, Steps {
+                private final Table<Integer, Api> links = table();
+                private final Terms terms = new Terms("run", 1, List.of(1, 2, 3), 1000);
+                private boolean running; private double meanGapMillis, dueMillis;
+                private long stopMillis, operations, checksum, calls, open, held, wrong;
+                App() { links.put(0, this); }
+                public Promise<Long> pay(long id) {
+                    checksum += id * terms.regions().size();
+                    Promise<Long> answer = links.get(0).pay(id);
+                    after(answer).paid(answer, id);
+                    return Promise.of(id);
+                }
+                public void paid(Promise<Long> answer, long id) {}
+                public void post(List<Entry> entries) {}
+                public void check(List<Checked> entries) {}
+            }""";
+
     private TurnCost() {}
 
     public static void main(String[] arguments) {
@@ -97,6 +124,12 @@ public final class TurnCost {
         long ledger = books.create("Ledger");
         time("ten records and a row", 200_000, books, ledger, "post", new Entry("ann", 5));
         time("ten records and a list row", 200_000, books, ledger, "tag", "new");
+        Bench deployed = Jars.bench(LoadedProgram.load(Jars.compile(DEPLOYED)));
+        long desk = deployed.create("app.App");
+        List<Entry> entries = Collections.nCopies(10, new Entry("ann", 5));
+        time("deployed: a row and a send", 200_000, deployed, desk, "pay", 7L);
+        time("deployed: ten records sent", 200_000, deployed, desk, "post", entries);
+        time("deployed: ten checked records", 200_000, deployed, desk, "check", entries);
     }
 
     private static void time(String name, int turns, Bench bench, long object, String method, Object... arguments) {

@@ -52,7 +52,7 @@ final class CborReader {
     }
 
     /** Steps over the next item if it is this label, and returns whether it did. */
-    boolean takes(Labels labels, int index) {
+    boolean takes(LabelSet labels, int index) {
         int length = remaining == 0 || index >= labels.size() ? 0 : labels.lengthAt(index, bytes, offset);
         if (length == 0) {
             return false;
@@ -93,7 +93,7 @@ final class CborReader {
 
     /** The text of one of the fields that have just started, or null if there is none. The reader does not move. */
     @Nullable
-    String findText(Labels field) {
+    String findText(LabelSet field) {
         CborReader ahead = new CborReader(bytes);
         ahead.offset = offset;
         ahead.remaining = remaining;
@@ -166,8 +166,8 @@ final class CborReader {
         return text;
     }
 
-    /** Which of some labels the current text is, or {@link Labels#UNKNOWN}. */
-    int indexIn(Labels labels) {
+    /** Which of some labels the current text is, or {@link LabelSet#UNKNOWN}. */
+    int indexIn(LabelSet labels) {
         for (int i = 0; i < Math.min(labels.size(), MOST_SEARCHED); i++) {
             if (labels.lengthAt(i, bytes, start) > 0) {
                 return i;

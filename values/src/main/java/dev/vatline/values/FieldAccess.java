@@ -23,14 +23,13 @@ public final class FieldAccess {
     private final @Nullable FieldAccess rest;
     /** Outside a constructor, only reflection can set these. */
     private final int[] finals;
-    /** Generated on first use. They have no state, so threads may race. */
-    private @Nullable BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object> getter;
+    /** Null if it would have nothing to do. */
+    private final @Nullable BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object> getter;
 
-    private @Nullable BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object> setter;
+    private final @Nullable BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object> setter;
 
     public FieldAccess(List<Field> fields) {
         this(fields, 0);
-        fields.forEach(field -> field.setAccessible(true));
     }
 
     private FieldAccess(List<Field> fields, int from) {
@@ -43,34 +42,27 @@ public final class FieldAccess {
                         .takeWhile(field ->
                                 field.getDeclaringClass() == fields.get(from).getDeclaringClass())
                         .count();
+        fields.subList(from, to).forEach(field -> field.setAccessible(true));
         rest = to < fields.size() ? new FieldAccess(fields, to) : null;
         finals = IntStream.range(from, to)
                 .filter(i -> Modifier.isFinal(fields.get(i).getModifiers()))
                 .toArray();
+        getter = to == 0 ? null : Accessors.define(declarer(), this::writeGetter);
+        setter = to - from == finals.length ? null : Accessors.define(declarer(), this::writeSetter);
     }
 
     /** In a new array. */
     public @Nullable Object[] getAll(Object owner) {
         @Nullable Object[] values = rest == null ? new Object[to] : rest.getAll(owner);
-        if (to > 0) {
-            var known = getter;
-            if (known == null) {
-                known = Accessors.define(declarer(), this::writeGetter);
-                getter = known;
-            }
-            var _ = known.apply(owner, values);
+        if (getter != null) {
+            var _ = getter.apply(owner, values);
         }
         return values;
     }
 
     public void setAll(Object owner, @Nullable Object[] values) {
-        if (to - from > finals.length) {
-            var known = setter;
-            if (known == null) {
-                known = Accessors.define(declarer(), this::writeSetter);
-                setter = known;
-            }
-            var _ = known.apply(owner, values);
+        if (setter != null) {
+            var _ = setter.apply(owner, values);
         }
         for (int i : finals) {
             set(fields.get(i), owner, values[i]);

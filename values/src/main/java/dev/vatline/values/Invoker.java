@@ -27,12 +27,20 @@ final class Invoker {
     /** Throws what the target throws, checked or not. */
     @Nullable
     Object invoke(@Nullable Object receiver, @Nullable Object[] arguments) {
+        return call().apply(receiver, arguments);
+    }
+
+    void prepare() {
+        var _ = call();
+    }
+
+    private BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object> call() {
         var known = call;
         if (known == null) {
             known = Accessors.define(target.getDeclaringClass(), this::writeCall);
             call = known;
         }
-        return known.apply(receiver, arguments);
+        return known;
     }
 
     private void writeCall(CodeBuilder code) {

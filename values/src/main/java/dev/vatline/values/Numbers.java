@@ -40,6 +40,9 @@ final class Numbers {
 
     static Double asDouble(ValueReader in) {
         Number number = floating(in);
+        if (number instanceof Double exact) {
+            return exact;
+        }
         Double nearest = number.doubleValue();
         requireSame(number, nearest);
         return nearest;

@@ -130,7 +130,8 @@ public final class RecordShape implements Shape {
         boolean[] present = new boolean[values.length];
         List<Unknown> unknown = null;
 
-        for (int index = Labels.UNKNOWN; (index = in.nextField(record.labels(), index + 1)) != ValueReader.NO_MORE; ) {
+        for (int index = LabelSet.UNKNOWN;
+                (index = in.nextField(record.labels(), index + 1)) != ValueReader.NO_MORE; ) {
             if (index >= 0) {
                 if (present[index]) {
                     throw ValueException.wrongType(describe() + " has the component "
@@ -158,10 +159,10 @@ public final class RecordShape implements Shape {
             }
         }
         // A class that wrote it has run its constructor, so only another class's or version's could change it.
-        boolean mustStay = in.isSaved() || !isSpeltOut;
+        boolean mustStay = !record.isPlain() && (in.isSaved() || !isSpeltOut);
         Snapshot before = mustStay ? Snapshot.of(values) : Snapshot.NOTHING;
         Object made = record.make(values);
-        if (before.isOutdated()) {
+        if (mustStay && before.isOutdated()) {
             throw wouldChange("collections", in);
         }
         if (mustStay) {

@@ -3,25 +3,32 @@ package dev.vatline.values;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** How to take a record class apart, and put it together. */
 public final class RecordType {
+    /** The name of a method that is added to a deployed record if it is {@linkplain #isPlain plain}. No source can have it. */
+    public static final String PLAIN_MARK = "plain-constructor";
+
     private static final ClassValue<RecordType> TYPES = new PerClass<>(RecordType::new);
 
     private final Class<?> type;
     private final @Nullable String tag;
-    private final Labels labels;
+    private final LabelSet labels;
     private final FieldAccess fields;
     private final int form;
+    private final boolean isPlain;
     private final Invoker constructor;
 
     private RecordType(Class<?> type) {
         this.type = type;
         this.tag = SealedShape.tagOf(type);
         this.form = Migrator.methodsOf(type).size() + 1;
+        this.isPlain = Arrays.stream(type.getDeclaredMethods())
+                .anyMatch(method -> method.isSynthetic() && method.getName().equals(PLAIN_MARK));
         RecordComponent[] components = type.getRecordComponents();
         List<String> names = new ArrayList<>();
         List<Field> declared = new ArrayList<>();
@@ -36,7 +43,7 @@ public final class RecordType {
                 declared.add(type.getDeclaredField(components[i].getName()));
                 parameters[i] = components[i].getType();
             }
-            labels = new Labels(names);
+            labels = new LabelSet(names);
             fields = new FieldAccess(declared);
             constructor = new Invoker(type.getDeclaredConstructor(parameters));
         } catch (ReflectiveOperationException error) {
@@ -66,7 +73,16 @@ public final class RecordType {
 
     /** Null past the last component. */
     @Nullable
-    Labels labels() {
+    /** Whether its constructor is known to do nothing but keep its arguments. */
+    public boolean isPlain() {
+        return isPlain;
+    }
+
+    void prepare() {
+        constructor.prepare();
+    }
+
+    LabelSet labels() {
         return labels;
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A method or a constructor that a message can name. */
@@ -124,6 +125,11 @@ public final class RemoteMethod {
                 throw error.in("argument " + (i + 1) + " of " + label);
             }
         }
+    }
+
+    void prepare() {
+        invoker.prepare();
+        Stream.concat(parameters.stream(), Stream.ofNullable(result)).forEach(Shapes::prepare);
     }
 
     /** Runs it, and throws what it throws. A constructor has no receiver. */

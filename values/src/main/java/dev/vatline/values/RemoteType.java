@@ -53,7 +53,7 @@ public final class RemoteType {
     });
 
     private final Class<?> type;
-    private final Labels names;
+    private final LabelSet names;
     /** In the order of their names. */
     private final RemoteMethod[] methods;
     /** The constructor of the JDK's proxy class, once there has been a proxy. */
@@ -82,7 +82,7 @@ public final class RemoteType {
             }
             byJavaName.put(method.getName(), remote);
         }
-        names = new Labels(bySavedName.keySet());
+        names = new LabelSet(bySavedName.keySet());
         methods = bySavedName.values().toArray(RemoteMethod[]::new);
     }
 
@@ -144,17 +144,27 @@ public final class RemoteType {
     public Object proxy(InvocationHandler handler) {
         Constructor<?> constructor = proxies;
         if (constructor == null) {
-            constructor = Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler)
-                    .getClass()
-                    .getConstructors()[0];
-            constructor.setAccessible(true);
-            proxies = constructor;
+            Object proxy = Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler);
+            constructor = proxy.getClass().getConstructors()[0];
+            proxies = constructor.trySetAccessible() ? constructor : null;
+            return proxy;
         }
         try {
             return constructor.newInstance(handler);
         } catch (ReflectiveOperationException error) {
+            if (error.getCause() instanceof Error exhausted) {
+                throw exhausted;
+            }
             throw new IllegalStateException(error);
         }
+    }
+
+    /** Generates the classes that its calls need, which their first turns would otherwise wait for. */
+    public void prepare() {
+        if (!type.isSealed()) {
+            var _ = proxy((_, _, _) -> null);
+        }
+        bySavedName.values().forEach(RemoteMethod::prepare);
     }
 
     /** Throws a {@link ValueException} if the message is no call that this interface has. */
@@ -169,7 +179,7 @@ public final class RemoteType {
     public Call read(ValueReader in) {
         in.nextItem();
         int index = in.indexIn(names);
-        if (index == Labels.UNKNOWN) {
+        if (index == LabelSet.UNKNOWN) {
             throw new ValueException(
                     ValueException.Kind.UNKNOWN_METHOD,
                     type.getSimpleName() + " has no method " + Values.quote(in.text()) + "; it has "

@@ -152,6 +152,9 @@ public final class RoundTrip {
                 throw error.in(shape.describe() + "." + type.names().get(i));
             }
         }
+        if (type.isPlain()) {
+            return;
+        }
         Snapshot before = Snapshot.of(components);
         @Nullable Object[] again = type.components(type.make(components));
         if (before.isOutdated()) {

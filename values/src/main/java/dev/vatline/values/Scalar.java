@@ -160,11 +160,13 @@ public enum Scalar implements Shape {
 
     /** A number as this shape, which is one of the four primitive whole numbers. */
     public Object narrow(long number) {
+        if (this == LONG) {
+            return number;
+        }
         Number narrowed = switch (this) {
             case BYTE -> Byte.valueOf((byte) number);
             case SHORT -> Short.valueOf((short) number);
-            case INT -> Integer.valueOf((int) number);
-            default -> Long.valueOf(number);
+            default -> Integer.valueOf((int) number);
         };
         if (narrowed.longValue() != number) {
             throw doesNotFit();

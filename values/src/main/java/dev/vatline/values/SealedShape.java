@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cases by that name
  */
 public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Shape {
-    static final Labels TYPE = Labels.of(Cbor.TYPE_FIELD);
+    static final LabelSet TYPE = LabelSet.of(Cbor.TYPE_FIELD);
 
     static SealedShape of(Class<?> type, Map<Type, Shape> bindings) {
         SealedShape shape = new SealedShape(type, new LinkedHashMap<>());

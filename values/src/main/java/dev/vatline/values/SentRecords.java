@@ -16,6 +16,9 @@ final class SentRecords {
     /** The record has been written, so it does not contain itself. */
     static void requireStable(Record record) {
         RecordType type = RecordType.of(record.getClass());
+        if (type.isPlain()) {
+            return;
+        }
         @Nullable Object[] components = type.components(record);
         Snapshot before = Snapshot.of(components);
         @Nullable Object[] again;

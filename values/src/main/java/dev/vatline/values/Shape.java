@@ -5,6 +5,7 @@ import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import java.lang.reflect.Type;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -90,18 +91,48 @@ public sealed interface Shape
         }
     }
 
-    /**
-     * A reference to an object, or a promise for one.
-     *
-     * @param bindings what the interface's type variables are
-     */
-    record RemoteOf(Class<?> type, Map<Type, Shape> bindings) implements Shape {
+    /** A reference to an object, or a promise for one. */
+    final class RemoteOf implements Shape {
+        private final Class<?> type;
+        private final Map<Type, Shape> bindings;
+        /** Found on first use, because an interface can mention itself. */
+        private volatile @Nullable RemoteType methods;
+
+        public RemoteOf(Class<?> type, Map<Type, Shape> bindings) {
+            this.type = type;
+            this.bindings = bindings;
+        }
+
         RemoteOf(Class<?> type) {
             this(type, Map.of());
         }
 
+        public Class<?> type() {
+            return type;
+        }
+
+        /** What the interface's type variables are. */
+        public Map<Type, Shape> bindings() {
+            return bindings;
+        }
+
         public RemoteType methods() {
-            return RemoteType.of(type, bindings);
+            RemoteType found = methods;
+            if (found == null) {
+                found = RemoteType.of(type, bindings);
+                methods = found;
+            }
+            return found;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof RemoteOf that && type == that.type && bindings.equals(that.bindings);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(type, bindings);
         }
 
         @Override

@@ -49,6 +49,16 @@ public final class Shapes {
         var _ = anyPart(shape, _ -> false);
     }
 
+    /** Generates the classes that reading it needs. */
+    public static void prepare(Shape shape) {
+        var _ = anyPart(shape, part -> {
+            if (part instanceof RecordShape record) {
+                record.record().prepare();
+            }
+            return false;
+        });
+    }
+
     /** Whether a shape, or any that is inside it, passes a test. */
     public static boolean anyPart(Shape shape, Predicate<Shape> test) {
         return anyPart(shape, test, new HashSet<>(), new ArrayList<>());

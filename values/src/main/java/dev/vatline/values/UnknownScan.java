@@ -70,7 +70,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
         } else if (in.form() > type.form() || in.token() != ItemKind.FIELDS) {
             found.accept(in.unknown(name));
         } else {
-            for (int index = Labels.UNKNOWN;
+            for (int index = LabelSet.UNKNOWN;
                     (index = in.nextField(type.labels(), index + 1)) != ValueReader.NO_MORE; ) {
                 if (index >= 0) {
                     item(type.names().get(index), record.components().get(index));

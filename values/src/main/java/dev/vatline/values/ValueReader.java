@@ -105,7 +105,10 @@ public final class ValueReader {
     @Nullable
     Object content(Shape shape) {
         int offset = in.start();
-        Object value = shape.read(this);
+        // A call that names its class is quicker than one through the interface.
+        Object value = shape instanceof Scalar scalar
+                ? scalar.read(this)
+                : shape instanceof RecordShape record ? record.read(this) : shape.read(this);
         if (isSaved && value instanceof Timer timer && scope != null) {
             scope.foundSaved(timer);
         }
@@ -136,8 +139,8 @@ public final class ValueReader {
         return text();
     }
 
-    /** Which of some labels the current item is, or {@link Labels#UNKNOWN}. It must be a string. */
-    public int indexIn(Labels labels) {
+    /** Which of some labels the current item is, or {@link LabelSet#UNKNOWN}. It must be a string. */
+    public int indexIn(LabelSet labels) {
         expect(ItemKind.TEXT, "a string");
         return in.indexIn(labels);
     }
@@ -165,8 +168,8 @@ public final class ValueReader {
         return name;
     }
 
-    /** Moves to the next field's value, and returns the index of its name, {@link Labels#UNKNOWN} or {@link #NO_MORE}. The likely one is quickest. */
-    public int nextField(Labels labels, int likely) {
+    /** Moves to the next field's value, and returns the index of its name, {@link LabelSet#UNKNOWN} or {@link #NO_MORE}. The likely one is quickest. */
+    public int nextField(LabelSet labels, int likely) {
         if (in.takes(labels, likely)) {
             toValue();
             return likely;

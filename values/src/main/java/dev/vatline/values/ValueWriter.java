@@ -134,7 +134,7 @@ public final class ValueWriter {
         value(value);
     }
 
-    public void field(Labels names, int index, @Nullable Object value) {
+    public void field(LabelSet names, int index, @Nullable Object value) {
         names.write(index, out);
         value(value);
     }
@@ -174,7 +174,7 @@ public final class ValueWriter {
     }
 
     /** Writes the first of some labels as a string. */
-    public void label(Labels text) {
+    public void label(LabelSet text) {
         count();
         text.write(0, out);
     }

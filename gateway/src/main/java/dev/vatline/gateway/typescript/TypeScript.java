@@ -200,7 +200,9 @@ public final class TypeScript {
             throw new IllegalArgumentException("the program's interfaces lead to more than " + MOST_TYPES + " types");
         }
         String wanted = shape.describe();
-        if (shape instanceof Shape.RemoteOf(Class<?> type, Map<Type, Shape> bindings) && !bindings.isEmpty()) {
+        if (shape instanceof Shape.RemoteOf generic && !generic.bindings().isEmpty()) {
+            Class<?> type = generic.type();
+            Map<Type, Shape> bindings = generic.bindings();
             wanted += Arrays.stream(type.getTypeParameters())
                     .map(variable -> Objects.requireNonNullElse(bindings.get(variable), Scalar.ANY)
                             .describe())

@@ -163,7 +163,7 @@ public final class Initializers {
                 .forEach((form, fields) -> fields.forEach(field -> addMark(OVERWRITTEN + form + "$" + field, out)));
     }
 
-    private static void addMark(String name, ClassBuilder out) {
+    static void addMark(String name, ClassBuilder out) {
         out.withMethodBody(name, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_);
     }
 

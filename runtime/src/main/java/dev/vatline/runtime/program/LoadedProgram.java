@@ -4,7 +4,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
-import dev.vatline.values.Labels;
+import dev.vatline.values.LabelSet;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
@@ -31,7 +31,7 @@ public final class LoadedProgram implements MeteredCode {
 
     private final Map<String, ObjectType> durableTypes = new TreeMap<>();
     /** The same, as turns look for them. */
-    private Labels savedNames = new Labels(List.of());
+    private LabelSet savedNames = new LabelSet(List.of());
 
     private ObjectType[] typesInOrder = {};
 
@@ -78,6 +78,9 @@ public final class LoadedProgram implements MeteredCode {
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
         copies = hasLibraries ? new ProgramCopies(this) : null;
+        if (!hasLibraries) {
+            durableTypes.values().forEach(ObjectType::prepare);
+        }
     }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
@@ -236,7 +239,7 @@ public final class LoadedProgram implements MeteredCode {
     @Override
     public ObjectType typeAt(ValueReader in) {
         int index = in.indexIn(savedNames);
-        return index == Labels.UNKNOWN ? MeteredCode.super.typeAt(in) : typesInOrder[index];
+        return index == LabelSet.UNKNOWN ? MeteredCode.super.typeAt(in) : typesInOrder[index];
     }
 
     @Override
@@ -320,7 +323,7 @@ public final class LoadedProgram implements MeteredCode {
             }
         }
         ProgramRefused.throwIfAny(problems);
-        savedNames = new Labels(durableTypes.keySet());
+        savedNames = new LabelSet(durableTypes.keySet());
         typesInOrder = durableTypes.values().toArray(ObjectType[]::new);
     }
 }

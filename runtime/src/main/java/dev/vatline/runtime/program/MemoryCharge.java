@@ -35,6 +35,12 @@ enum MemoryCharge {
     /** Each gives a number hardly longer than its operands. */
     private static final Set<String> SLOW_GROWING = AllowList.words("", "abs add max min negate subtract");
 
+    /** Each makes a few objects, and the runtime {@linkplain Meter#handled reports} the values that it reads or writes. */
+    private static final Set<String> SELF_REPORTING = AllowList.words("dev/vatline/api/", """
+        Deferred.promise Deferred.resolver Promise.done Promise.get Promise.isSettled Promise.of Promise.succeeded
+        Resolver.resolve Table.containsKey Table.get Table.getOrDefault Table.put Table.remove Table.update
+        """);
+
     static MemoryCharge of(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
@@ -45,6 +51,8 @@ enum MemoryCharge {
                 || (owner.startsWith("java/text/") && name.startsWith("parse"));
         if (canBeBig && AllowList.isReserved(owner)) {
             return owner.startsWith("java/math/") && SLOW_GROWING.contains(name) ? SMALL : NUMBER;
+        } else if (SELF_REPORTING.contains(owner + "." + name)) {
+            return SMALL;
         } else if (!owner.startsWith("java/")) {
             return owner.startsWith("[") || AllowList.isReserved(owner) ? UNKNOWN : OWN;
         } else if ((isConstructor && ROOTS.contains(owner))

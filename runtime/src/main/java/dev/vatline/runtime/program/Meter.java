@@ -326,6 +326,11 @@ public final class Meter {
         checkBytes(0);
     }
 
+    /** The runtime has read or written a value. Each byte brings the next check a step nearer, and the program's call then takes a step. */
+    void handled(int valueBytes) {
+        hasten(Math.clamp(untilCheck, 0, valueBytes));
+    }
+
     /** Follows a call that allocated about as much as the text that it returned. */
     public void madeText(@Nullable Object text) {
         int length = text instanceof CharSequence characters ? characters.length() : 0;
@@ -416,11 +421,14 @@ public final class Meter {
 
     /** Brings the next check nearer, and charges one step. */
     private void made(long bytes) {
-        int nearer = (int) (bytes / BYTES_PER_STEP);
-        stepsAtCheck -= nearer;
-        untilCheck -= nearer;
+        hasten((int) (bytes / BYTES_PER_STEP));
         step();
         heedWatchdog();
+    }
+
+    private void hasten(int steps) {
+        stepsAtCheck -= steps;
+        untilCheck -= steps;
     }
 
     private void heedWatchdog() {

@@ -21,4 +21,9 @@ interface MeteredCode extends Code {
     default void noteThrown(Throwable error) {
         Meter.current().noteThrown(error);
     }
+
+    @Override
+    default void handled(int bytes) {
+        Meter.current().handled(bytes);
+    }
 }

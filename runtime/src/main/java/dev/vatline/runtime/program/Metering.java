@@ -10,6 +10,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.runtime.bytecode.PlainRecords;
 import java.lang.classfile.*;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -83,7 +84,8 @@ final class Metering implements CodeTransform {
             boolean isDurable) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         ClassModel expanded = MethodReferences.expand(
-                isDurable ? Initializers.addTo(model, files, timeless::mayAskTheTime) : model, files);
+                isDurable ? Initializers.addTo(model, files, timeless::mayAskTheTime) : PlainRecords.mark(model, files),
+                files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
         ClassModel confined = confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {

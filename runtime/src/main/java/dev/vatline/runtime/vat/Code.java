@@ -42,6 +42,9 @@ public interface Code {
         return read.get();
     }
 
+    /** Follows the reading or writing of a value for the program, which may have allocated many times its size. */
+    default void handled(int bytes) {}
+
     /** Throws if the turn has used more than it may, even if the program caught that error. */
     default void checkBudget() {}
 

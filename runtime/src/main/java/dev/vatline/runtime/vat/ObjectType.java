@@ -7,7 +7,7 @@ import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.FieldAccess;
 import dev.vatline.values.Instances;
-import dev.vatline.values.Labels;
+import dev.vatline.values.LabelSet;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.PerClass;
 import dev.vatline.values.RemoteType;
@@ -49,8 +49,8 @@ public final class ObjectType {
     private final Map<String, TableSlot> tables = new LinkedHashMap<>();
     private final Slot[] slotsInOrder;
     private final TableSlot[] tablesInOrder;
-    private final Labels savedLabel;
-    private final Labels slotNames;
+    private final LabelSet savedLabel;
+    private final LabelSet slotNames;
     /** The slots, and then the tables. */
     private final FieldAccess fields;
     /** Null until it is first needed. */
@@ -86,8 +86,8 @@ public final class ObjectType {
         }
         slotsInOrder = slots.values().toArray(Slot[]::new);
         tablesInOrder = tables.values().toArray(TableSlot[]::new);
-        savedLabel = Labels.of(savedName);
-        slotNames = new Labels(slots.keySet());
+        savedLabel = LabelSet.of(savedName);
+        slotNames = new LabelSet(slots.keySet());
         fields = new FieldAccess(Stream.concat(
                         slots.values().stream().map(Slot::field),
                         tables.values().stream().map(TableSlot::field))
@@ -152,11 +152,11 @@ public final class ObjectType {
     }
 
     /** The label for a name that this class is saved under. */
-    Labels label(String name) {
-        return name.equals(savedName) ? savedLabel : Labels.of(name);
+    LabelSet label(String name) {
+        return name.equals(savedName) ? savedLabel : LabelSet.of(name);
     }
 
-    Labels slotNames() {
+    LabelSet slotNames() {
         return slotNames;
     }
 
@@ -211,6 +211,14 @@ public final class ObjectType {
             }
         }
         return all;
+    }
+
+    /** Generates the classes that its turns need. */
+    public void prepare() {
+        Stream.concat(interfaces().values().stream().map(RemoteType::of), Stream.ofNullable(steps))
+                .forEach(RemoteType::prepare);
+        Stream.concat(Stream.of(shapes), tables.values().stream().map(TableSlot::values))
+                .forEach(Shapes::prepare);
     }
 
     /** What its {@linkplain #fields fields} are before anything has set them, in a new array. */

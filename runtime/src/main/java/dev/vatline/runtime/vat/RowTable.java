@@ -129,6 +129,7 @@ public final class RowTable<K, V> implements Table<K, V> {
         RoundTrip.require(key, slot().keys().shape());
         RoundTrip.require(value, slot().values());
         change(whole, Optional.of(row), value);
+        scope.handled(whole.length + row.sizeBytes());
     }
 
     @Override
@@ -314,7 +315,9 @@ public final class RowTable<K, V> implements Table<K, V> {
         if (isChanged && changes.containsKey(whole)) {
             return changes.get(whole).orElse(null);
         }
-        return scope.isSaved(owner) ? scope.delivery().row(whole) : null;
+        Value row = scope.isSaved(owner) ? scope.delivery().row(whole) : null;
+        scope.handled(row == null ? 0 : row.sizeBytes());
+        return row;
     }
 
     private void change(byte[] whole, Optional<Value> row, @Nullable V value) {

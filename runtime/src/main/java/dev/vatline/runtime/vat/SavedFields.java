@@ -3,7 +3,7 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.FieldAccess;
-import dev.vatline.values.Labels;
+import dev.vatline.values.LabelSet;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RecordShape;
 import dev.vatline.values.RoundTrip;
@@ -43,9 +43,9 @@ final class SavedFields {
         @Nullable Object[] values = object.type().zeros();
         boolean[] isPresent = new boolean[shapes.length];
         int present = 0;
-        for (int index = Labels.UNKNOWN;
+        for (int index = LabelSet.UNKNOWN;
                 (index = in.nextField(object.type().slotNames(), index + 1)) != ValueReader.NO_MORE; ) {
-            String unknown = index == Labels.UNKNOWN ? in.unknownName() : null;
+            String unknown = index == LabelSet.UNKNOWN ? in.unknownName() : null;
             try {
                 int place = earlier == null ? -1 : earlier.record().names().indexOf(nameOf(object, index, unknown));
                 if (earlier != null && place >= 0) {

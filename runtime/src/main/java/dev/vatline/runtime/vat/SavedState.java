@@ -1,6 +1,6 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.values.Labels;
+import dev.vatline.values.LabelSet;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
@@ -37,7 +37,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(Labels.of(className), interfaceName, VERSION, out);
+            writeHeader(LabelSet.of(className), interfaceName, VERSION, out);
             out.value(null);
             out.endList();
         });
@@ -196,7 +196,7 @@ public final class SavedState {
         });
     }
 
-    private static void writeHeader(Labels className, @Nullable String interfaceName, int version, ValueWriter out) {
+    private static void writeHeader(LabelSet className, @Nullable String interfaceName, int version, ValueWriter out) {
         out.startList(USUAL_ITEMS);
         out.value(version);
         out.label(className);

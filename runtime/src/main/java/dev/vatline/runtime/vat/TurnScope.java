@@ -112,6 +112,7 @@ public final class TurnScope implements Scope {
         }
         actBytes += sizeBytes;
         acts.add(act);
+        handled(sizeBytes);
     }
 
     @Override
@@ -258,9 +259,11 @@ public final class TurnScope implements Scope {
 
     @Override
     public <T extends @Nullable Object> T decoding(Value saved, Supplier<T> read) {
-        return code != null && saved.sizeBytes() >= LARGE_VALUE_BYTES && unchargedValues++ < UNCHARGED_VALUES
+        T value = code != null && saved.sizeBytes() >= LARGE_VALUE_BYTES && unchargedValues++ < UNCHARGED_VALUES
                 ? code.readSaved(read)
                 : read.get();
+        handled(saved.sizeBytes());
+        return value;
     }
 
     @Override
@@ -289,6 +292,12 @@ public final class TurnScope implements Scope {
         var act = new Act.MakePromise(delivery.fresh(Names.Kind.PROMISE), delivery.fresh(Names.Kind.RESOLVER));
         add(act, 0);
         return act;
+    }
+
+    void handled(int valueBytes) {
+        if (code != null) {
+            code.handled(valueBytes);
+        }
     }
 
     void runOn(Code classes) {

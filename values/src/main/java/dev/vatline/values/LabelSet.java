@@ -1,5 +1,8 @@
 package dev.vatline.values;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -7,17 +10,20 @@ import java.util.List;
 import java.util.Map;
 
 /** The names of some fields, methods or classes, encoded once into one array. So writing one is a copy, and reading one is a comparison. */
-public final class Labels {
+public final class LabelSet {
     /** The index of a name that is not among them. */
     public static final int UNKNOWN = -1;
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final List<String> texts;
     private final Map<String, Integer> indexes = new HashMap<>();
+    /** With a word to spare. */
     private final byte[] encoded;
     /** Where each starts, and where the last ends. */
     private final int[] offsets;
 
-    public Labels(Collection<String> names) {
+    public LabelSet(Collection<String> names) {
         texts = List.copyOf(names);
         offsets = new int[texts.size() + 1];
         CborWriter out = new CborWriter();
@@ -26,11 +32,11 @@ public final class Labels {
             out.text(texts.get(i));
             offsets[i + 1] = out.size();
         }
-        encoded = out.finish();
+        encoded = Arrays.copyOf(out.finish(), offsets[texts.size()] + Long.BYTES);
     }
 
-    public static Labels of(String name) {
-        return new Labels(List.of(name));
+    public static LabelSet of(String name) {
+        return new LabelSet(List.of(name));
     }
 
     List<String> texts() {
@@ -49,14 +55,32 @@ public final class Labels {
     int lengthAt(int index, byte[] bytes, int offset) {
         int from = offsets[index];
         int length = offsets[index + 1] - from;
-        return length <= bytes.length - offset
-                        && bytes[offset] == encoded[from]
-                        && Arrays.equals(bytes, offset, offset + length, encoded, from, from + length)
-                ? length
-                : 0;
+        if (length > bytes.length - offset) {
+            return 0;
+        }
+        // Arrays.equals takes several times as long on so few bytes.
+        for (int done = 0; done < length; done += Long.BYTES) {
+            long difference = word(bytes, offset + done) ^ (long) WORDS.get(encoded, from + done);
+            if (Long.numberOfTrailingZeros(difference) < Byte.SIZE * Math.min(length - done, Long.BYTES)) {
+                return 0;
+            }
+        }
+        return length;
     }
 
     void write(int index, CborWriter out) {
         out.raw(encoded, offsets[index], offsets[index + 1]);
+    }
+
+    /** Up to eight bytes, the first of them lowest. */
+    private static long word(byte[] bytes, int offset) {
+        if (bytes.length - offset >= Long.BYTES) {
+            return (long) WORDS.get(bytes, offset);
+        }
+        long word = 0;
+        for (int i = bytes.length - 1; i >= offset; i--) {
+            word = word << Byte.SIZE | (bytes[i] & 0xFF);
+        }
+        return word;
     }
 }
