@@ -114,7 +114,7 @@ class FactsTest {
         long same = client.call(ann, value("same", bob));
         long broken = client.call(boxed, value("m"));
         script.settle();
-        long session = one(0, Range.all(Space.SESSIONS), Fact.Attendance.class).session();
+        long session = one(0, Range.all(Space.SESSIONS), Fact.Attendance.class).vat();
 
         assertThat(one(0, Range.row(Space.ENTRIES, session, broken), Fact.Holding.class))
                 .returns(true, Fact.Holding::isKept)

@@ -58,7 +58,7 @@ public final class Examination {
         }
         return new Page(
                 store.timeMillis(),
-                query.sieve().isRanking() ? Ranking.best(facts, query) : facts,
+                query.sieve().isRanking() ? Ranking.best(facts, fact -> fact, query) : facts,
                 steps,
                 List.copyOf(rest));
     }

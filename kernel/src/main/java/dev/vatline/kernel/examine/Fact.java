@@ -17,6 +17,11 @@ public sealed interface Fact {
         return false;
     }
 
+    /** It adds to what one vat has saved, or to what waits for it. */
+    sealed interface OfVat extends Fact {
+        long vat();
+    }
+
     /**
      * A place.
      *
@@ -153,18 +158,18 @@ public sealed interface Fact {
             implements Fact {}
 
     /** What a vat has saved, by its counters. */
-    record Sizes(long vat, SavedSizes.Totals totals) implements Fact {}
+    record Sizes(long vat, SavedSizes.Totals totals) implements OfVat {}
 
     /** A session's client. The times mean something only while it is not connected. */
     record Attendance(
-            long session,
+            long vat,
             boolean isConnected,
             long sinceMillis,
             long expiresMillis,
             long openCalls,
             long lastDelivered,
             long unreadEvents)
-            implements Fact {}
+            implements OfVat {}
 
     /** An object's fields, or with a key, one row of its tables. */
     record Saved(long owner, byte[] key, Excerpt value) implements Fact {
@@ -199,11 +204,11 @@ public sealed interface Fact {
 
     /** One connection's backlog. */
     record Flow(long vat, int connection, long undeliveredBytes, boolean isPaced, boolean isCut, boolean wantsRoom)
-            implements Fact {}
+            implements OfVat {}
 
     /** An object whose turns are held back. */
     record Paced(long vat, long object, int connection, long debtBytes, long calls, long continuations)
-            implements Fact {}
+            implements OfVat {}
 
     /** A failure that nobody observed. */
     record Failed(Unobserved failure, boolean canRetry) implements Fact {}
@@ -217,7 +222,7 @@ public sealed interface Fact {
      * @param parked its own parked turn, or {@link Names#NONE} if its first call waits for another object's step
      * @param via the promises that its first call came through
      */
-    record Stalled(long vat, long object, long parked, long calls, long steps, long[] via) implements Fact {}
+    record Stalled(long vat, long object, long parked, long calls, long steps, long[] via) implements OfVat {}
 
     /** A continuation that is parked, or ready and behind its object's parked turn. */
     record StalledStep(long object, long id, long[] promises) implements Fact {
@@ -234,5 +239,5 @@ public sealed interface Fact {
     record Incoming(int peer, long received) implements Fact {}
 
     /** Some of a vat's rows in one space. */
-    record Total(long vat, Space space, long rows, long bytes) implements Fact {}
+    record Total(long vat, Space space, long rows, long bytes) implements OfVat {}
 }

@@ -40,8 +40,12 @@ public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix
         return new Query(ranges, sieve, subject, "", 20_000, NAME_BYTES);
     }
 
+    public static Query of(List<Range> ranges) {
+        return of(Sieve.ALL, Names.NONE, ranges);
+    }
+
     public static Query of(Range... ranges) {
-        return of(Sieve.ALL, Names.NONE, List.of(ranges));
+        return of(List.of(ranges));
     }
 
     public Query over(List<Range> rest) {

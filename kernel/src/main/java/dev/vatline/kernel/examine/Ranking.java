@@ -4,23 +4,24 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Picks the promises that have waited longest, or have the most queued, from places and c-list entries. */
 public final class Ranking {
     private Ranking() {}
 
-    /** One fact for each promise, best first. */
-    public static List<Fact> best(List<Fact> facts, Query query) {
+    /** One item for each promise, best first. */
+    public static <T> List<T> best(List<T> items, Function<T, Fact> fact, Query query) {
         Set<Long> seen = new HashSet<>();
-        return facts.stream()
-                .filter(Ranking::isWaiting)
-                .sorted(order(query.sieve()))
-                .filter(fact -> seen.add(name(fact)))
+        return items.stream()
+                .filter(item -> isWaiting(fact.apply(item)))
+                .sorted(Comparator.comparing(fact, order(query.sieve())))
+                .filter(item -> seen.add(name(fact.apply(item))))
                 .limit(Math.max(1, query.limit()))
                 .toList();
     }
 
-    public static Comparator<Fact> order(Query.Sieve sieve) {
+    private static Comparator<Fact> order(Query.Sieve sieve) {
         Comparator<Fact> oldest = Comparator.comparingLong(Ranking::sinceMillis).thenComparingLong(Ranking::name);
         return sieve == Query.Sieve.OLDEST
                 ? oldest

@@ -12,25 +12,37 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's lasting connection to one node. Nothing is asked twice, and once it has failed it stays so. Any thread may use it. */
 public final class AdminLine {
     private static final long PATIENCE_SECONDS = 30;
 
-    private record Question(AdminRequest request, CompletableFuture<AdminReply> reply, Loop.Timer timer) {}
+    /** A node that is working on a request still answers pings. */
+    private static final long PING_NANOS = 1_500_000_000;
+
+    private static final int MAX_MISSED_PINGS = 2;
+
+    private record Question(AdminRequest request, Consumer<AdminReply> then) {}
 
     private final Loop loop;
+    private final String lossWords;
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private @Nullable Connection welcomed;
     private @Nullable Connection dialled;
     private @Nullable AdminReply ending;
+    private FromNode.@Nullable Outsider outsider;
     private long lastQuestion;
+    private int missedPings;
 
-    AdminLine(Loop loop, Dialer dialer, Address address, String token) {
+    /** @param lossWords come before the reason, if the connection fails */
+    AdminLine(Loop loop, Dialer dialer, Address address, String token, String lossWords) {
         this.loop = loop;
+        this.lossWords = lossWords;
         loop.execute(() -> {
             dialled = dialer.dial(address, Precedence.NODE, loop, new Listener());
             dialled.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
@@ -41,15 +53,13 @@ public final class AdminLine {
     public CompletableFuture<AdminReply> ask(AdminRequest request) {
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         loop.execute(() -> {
-            if (ending != null) {
-                reply.complete(ending);
-                return;
-            }
             Loop.Timer timer = loop.schedule(
                     TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS),
                     () -> end("it has not answered for " + PATIENCE_SECONDS + " seconds"));
-            questions.put(++lastQuestion, new Question(request, reply, timer));
-            send(lastQuestion, request);
+            ask(request, answer -> {
+                timer.cancel();
+                reply.complete(answer);
+            });
         });
         return reply;
     }
@@ -71,6 +81,44 @@ public final class AdminLine {
         return reply;
     }
 
+    /** Makes the only request, and waits for as long as the node answers pings. The line closes after {@code then}. */
+    void askOnce(AdminRequest request, Consumer<AdminReply> then) {
+        loop.execute(() -> {
+            loop.schedule(PING_NANOS, this::ping);
+            ask(request, then.andThen(this::end));
+        });
+    }
+
+    /** While it is, replies are the node's own. Only for the loop. */
+    boolean isOpen() {
+        return ending == null;
+    }
+
+    /** What the node said of itself, if it waits to be added. Only for the loop. */
+    Optional<FromNode.Outsider> outsider() {
+        return Optional.ofNullable(outsider);
+    }
+
+    private void ask(AdminRequest request, Consumer<AdminReply> then) {
+        if (ending != null) {
+            then.accept(ending);
+            return;
+        }
+        questions.put(++lastQuestion, new Question(request, then));
+        send(lastQuestion, request);
+    }
+
+    private void ping() {
+        if (++missedPings > MAX_MISSED_PINGS) {
+            end(lossWords + "it does not answer");
+        } else if (ending == null) {
+            if (welcomed != null) {
+                welcomed.send(new ToNode.Ping().encode());
+            }
+            loop.schedule(PING_NANOS, this::ping);
+        }
+    }
+
     private void send(long id, AdminRequest request) {
         if (welcomed != null) {
             welcomed.send(new ToNode.Administer(id, request.encode()).encode());
@@ -78,27 +126,31 @@ public final class AdminLine {
     }
 
     private void end(String reason) {
+        end(new AdminReply.Unavailable(reason));
+    }
+
+    private void end(AdminReply last) {
         if (ending != null) {
             return;
         }
-        ending = new AdminReply.Unavailable(reason);
+        ending = last;
         Objects.requireNonNull(dialled).close();
         for (long id : List.copyOf(questions.keySet())) {
-            answer(id, ending);
+            answer(id, last);
         }
     }
 
     private void answer(long id, AdminReply reply) {
         Question question = questions.remove(id);
         if (question != null) {
-            question.timer.cancel();
-            question.reply.complete(reply);
+            question.then.accept(reply);
         }
     }
 
     private final class Listener implements Connection.Listener {
         @Override
         public void received(Connection connection, byte[] packet) {
+            missedPings = 0;
             try {
                 switch (FromNode.decode(packet)) {
                     case FromNode.Welcome _ -> {
@@ -106,21 +158,20 @@ public final class AdminLine {
                         questions.forEach((id, question) -> send(id, question.request));
                     }
                     case FromNode.Administered answer -> answer(answer.id(), AdminReply.decode(answer.reply()));
+                    case FromNode.Refused refused
+                    when refused.cause().isFinal() -> end(new AdminReply.Refused(refused.message()));
                     case FromNode.Refused refused -> end(refused.message());
-                    case FromNode.Pong _,
-                            FromNode.Outsider _,
-                            FromNode.MapChanged _,
-                            FromNode.Packet _,
-                            FromNode.Redirect _ -> {}
+                    case FromNode.Outsider node -> outsider = node;
+                    case FromNode.Pong _, FromNode.MapChanged _, FromNode.Packet _, FromNode.Redirect _ -> {}
                 }
             } catch (MalformedException e) {
-                end("its answer is malformed: " + e.getMessage());
+                end(lossWords + "its answer is malformed: " + e.getMessage());
             }
         }
 
         @Override
         public void closed(Connection connection, String reason) {
-            end("its connection was lost: " + reason);
+            end(lossWords + reason);
         }
     }
 }

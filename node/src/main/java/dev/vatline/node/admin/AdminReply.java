@@ -7,6 +7,7 @@ import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.peer.Records;
 import dev.vatline.node.telemetry.TraceSpan;
@@ -34,6 +35,10 @@ public sealed interface AdminReply {
     record Unavailable(String reason) implements AdminReply {
         public static final Unavailable NOT_HERE = new Unavailable("this node does not lead");
         public static final Unavailable NOT_A_MEMBER = new Unavailable("this node is not in its own map");
+
+        public String describe() {
+            return "the cluster did not answer: " + reason;
+        }
     }
 
     /** The map of the node that was asked, and the report of each node that answered it. */
@@ -118,6 +123,20 @@ public sealed interface AdminReply {
 
     /** The quickest of a few. */
     record RoundTrip(long micros) implements AdminReply {}
+
+    /** Why this is not the reply that was expected. */
+    default String reason() {
+        return "the cluster gave an answer to something else";
+    }
+
+    /** Throws {@link IllegalStateException}, with a message for an operator, unless it is of this type. */
+    default <T extends AdminReply> T expect(Class<T> type) {
+        if (!type.isInstance(this)) {
+            throw new IllegalStateException(
+                    Labels.printable(this instanceof Unavailable silence ? silence.describe() : reason()));
+        }
+        return type.cast(this);
+    }
 
     default byte[] encode() {
         return Records.write(AdminReply.class, this, new Encoder()).finish();

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's request, asks the nodes that can answer it, and puts their answers together. */
@@ -81,7 +80,7 @@ public final class AdminRouter {
             return;
         }
         switch (request) {
-            case AdminRequest.Status _ -> ask(request, everyone(), this::reports, reply);
+            case AdminRequest.Status _ -> askStatus(everyone(), reply);
             case AdminRequest.Decide decide -> askGroup(new Signed(who, decide), decide.kernel(), reply);
             case AdminRequest.Scan scan -> askGroup(request, scan.kernel(), reply);
             case AdminRequest.Collect collect -> askGroup(request, collect.kernel(), reply);
@@ -96,12 +95,12 @@ public final class AdminRouter {
                 reply.accept(new AdminReply.Refused("only a node can propose"));
             case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
-                ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
+                ask(request, everyone(), answers -> reply.accept(AdminReply.Spans.merge(request, answers)));
             case AdminRequest.ReadLogs(LogFilter filter) -> {
                 List<Integer> nodes = everyone();
-                ask(request, nodes, answers -> filter.merge(answers, nodes.size()), reply);
+                ask(request, nodes, answers -> reply.accept(filter.merge(answers, nodes.size())));
             }
-            case AdminRequest.Sample _ -> ask(request, everyone(), _ -> new AdminReply.Done(), reply);
+            case AdminRequest.Sample _ -> ask(request, everyone(), _ -> reply.accept(new AdminReply.Done()));
             case AdminRequest.Sound sound -> askNode(request, sound.from(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
             case AdminRequest.ListTokens _ ->
@@ -157,11 +156,9 @@ public final class AdminRouter {
         Signed proposal =
                 new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment));
         if (amendment instanceof Amendment.Raise(int version)) {
-            ask(
-                    new AdminRequest.Status(),
+            askStatus(
                     everyone(),
-                    this::reports,
-                    status -> new UpgradeProgress((AdminReply.Reports) status)
+                    status -> new UpgradeProgress(status)
                             .objection(version)
                             .ifPresentOrElse(
                                     reason -> reply.accept(new AdminReply.Refused(reason)),
@@ -182,11 +179,7 @@ public final class AdminRouter {
     }
 
     private void checkFounders(Consumer<FoundingCheck> then) {
-        ask(
-                new AdminRequest.Status(),
-                everyone(),
-                this::reports,
-                status -> then.accept(new FoundingCheck((AdminReply.Reports) status)));
+        askStatus(everyone(), status -> then.accept(new FoundingCheck(status)));
     }
 
     /** Where no node has anything to go on from, an override would be a second way to found a cluster. */
@@ -206,8 +199,8 @@ public final class AdminRouter {
 
     private void override(int group, String who, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
-        ask(new AdminRequest.Status(), seat == null ? List.of() : seat.holders(), this::reports, status -> {
-            List<NodeReport> nodes = ((AdminReply.Reports) status).nodes();
+        askStatus(seat == null ? List.of() : seat.holders(), status -> {
+            List<NodeReport> nodes = status.nodes();
             var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
             OverrideCheck.objection(group, nodes, self::nameOf)
                     .ifPresentOrElse(
@@ -225,13 +218,8 @@ public final class AdminRouter {
             reply.accept(new AdminReply.Refused("there is no node " + node));
             return;
         }
-        ask(
-                request,
-                List.of(node),
-                answers -> answers.isEmpty()
-                        ? new AdminReply.Unavailable(self.nameOf(node) + " does not answer")
-                        : answers.getFirst(),
-                reply);
+        AdminReply silence = new AdminReply.Unavailable(self.nameOf(node) + " does not answer");
+        ask(request, List.of(node), answers -> reply.accept(answers.isEmpty() ? silence : answers.getFirst()));
     }
 
     private void askGroup(AdminRequest request, int group, Consumer<AdminReply> reply) {
@@ -242,17 +230,17 @@ public final class AdminRouter {
             reply.accept(new AdminReply.Refused(
                     "kernel " + group + " has been " + (self.map().isRetired(group) ? "retired" : "abandoned")));
         } else {
-            ask(request, seat.holders(), answers -> best(answers, group), reply);
+            ask(request, seat.holders(), answers -> reply.accept(best(answers, group)));
         }
     }
 
-    private void ask(
-            AdminRequest request,
-            List<Integer> nodes,
-            Function<List<AdminReply>, AdminReply> merge,
-            Consumer<AdminReply> reply) {
+    private void askStatus(List<Integer> nodes, Consumer<? super AdminReply.Reports> then) {
+        ask(new AdminRequest.Status(), nodes, answers -> then.accept(reports(answers)));
+    }
+
+    private void ask(AdminRequest request, List<Integer> nodes, Consumer<List<AdminReply>> then) {
         rounds++;
-        advance(new Round(request, nodes, answers -> reply.accept(merge.apply(answers))));
+        advance(new Round(request, nodes, then));
     }
 
     private void advance(Round round) {
@@ -300,7 +288,7 @@ public final class AdminRouter {
         round.unanswered = 0;
     }
 
-    private AdminReply reports(List<AdminReply> answers) {
+    private AdminReply.Reports reports(List<AdminReply> answers) {
         List<NodeReport> nodes = new ArrayList<>();
         for (AdminReply answer : answers) {
             if (answer instanceof AdminReply.Report(NodeReport report)) {

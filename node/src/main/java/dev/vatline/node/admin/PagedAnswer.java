@@ -65,7 +65,7 @@ public final class PagedAnswer {
         rowsRead += page.rowsRead();
         boolean isRanking = query.sieve().isRanking();
         if (isRanking) {
-            facts = new ArrayList<>(Ranking.best(facts, query));
+            facts = new ArrayList<>(Ranking.best(facts, fact -> fact, query));
         } else {
             sizeBytes += Records.write(Page.class, page, new Encoder()).size();
         }

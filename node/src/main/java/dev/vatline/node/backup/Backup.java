@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
@@ -28,10 +29,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
     private final Map<Integer, KernelFile> done = new HashMap<>();
     private long bytes;
 
-    private Backup(long id, Charter charter, BackupFolder folder, Instant now, Progress progress) {
-        if (!charter.map().unrepaired().isEmpty()) {
-            throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
-        }
+    Backup(long id, Charter charter, BackupFolder folder, Instant now, Progress progress) {
         this.id = id;
         this.charter = charter;
         this.folder = folder;
@@ -48,15 +46,15 @@ public final class Backup implements Snapshot.Reader<Manifest> {
      */
     public static Manifest take(
             AdminClient admin, Waiter waiter, Path path, long random, Instant now, Progress progress) {
-        BackupFolder folder = BackupFolder.create(path);
+        BackupFolder folder = BackupFolder.create(path, BackupFolder.MANIFEST);
+        BiFunction<Long, Charter, Snapshot.Reader<Manifest>> writers = (id, charter) -> {
+            if (!charter.map().unrepaired().isEmpty()) {
+                throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
+            }
+            return new Backup(id, charter, folder, now, progress);
+        };
         try {
-            return Snapshot.take(
-                    admin,
-                    waiter,
-                    random,
-                    Step.PREPARE_HOLDING,
-                    (id, charter) -> new Backup(id, charter, folder, now, progress),
-                    folder::discard);
+            return Snapshot.take(admin, waiter, random, Step.PREPARE_HOLDING, writers, folder::discard);
         } catch (BackupException e) {
             throw new BackupException("no backup was made: " + e.getMessage());
         }
@@ -80,7 +78,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
                 .map(seat -> done.getOrDefault(seat.kernel(), KernelFile.NONE))
                 .toList();
         Manifest manifest = new Manifest(id, now, charter, files);
-        folder.complete(BackupFolder.MANIFEST, manifest);
+        folder.complete(manifest);
         return manifest;
     }
 

@@ -22,22 +22,24 @@ final class BackupFolder {
     static final String STOPPED_MANIFEST = "manifest-stopped";
 
     private final Path path;
+    private final String manifestName;
     private final Map<Path, FileChannel> files = new LinkedHashMap<>();
 
     private final List<Path> changedFolders;
 
-    private BackupFolder(Path path, List<Path> changedFolders) {
+    private BackupFolder(Path path, String manifestName, List<Path> changedFolders) {
         this.path = path;
+        this.manifestName = manifestName;
         this.changedFolders = changedFolders;
     }
 
-    static BackupFolder create(Path path) {
+    static BackupFolder create(Path path, String manifestName) {
         try {
             PrivateFiles.createFolder(path);
             if (!PrivateFiles.isEmpty(path)) {
                 throw new BackupException(path + " is not empty: each backup needs a folder of its own");
             }
-            return new BackupFolder(path, withAncestors(path.toRealPath()));
+            return new BackupFolder(path, manifestName, withAncestors(path.toRealPath()));
         } catch (IOException e) {
             throw new BackupException("cannot make the folder " + path, e);
         }
@@ -65,8 +67,8 @@ final class BackupFolder {
     }
 
     /** A manifest that a crash tore has the wrong checksum. */
-    void complete(String name, Manifest manifest) {
-        Path file = path.resolve(name);
+    void complete(Manifest manifest) {
+        Path file = path.resolve(manifestName);
         FileChannel channel = open(file);
         write(file, channel, ByteBuffer.wrap(manifest.encode()));
         syncAndClose(file, channel);

@@ -5,18 +5,18 @@ import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -176,34 +176,33 @@ public final class Salvage {
 
     /** Each kernel gets its batches in order, and at least one. A few kernels get theirs at a time. */
     private void send(Map<Integer, List<Repair>> repairs, Map<Integer, Long> lastBatches, Round round) {
-        Deque<SentBatch> underWay = new ArrayDeque<>();
-        Deque<Integer> unstarted = new ArrayDeque<>(repairs.keySet());
-        while (!(unstarted.isEmpty() && underWay.isEmpty())) {
-            while (underWay.size() < Snapshot.KERNELS_AT_ONCE && !unstarted.isEmpty()) {
-                int kernel = unstarted.remove();
-                underWay.add(send(
-                        kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of()), round));
-            }
-            SentBatch sent = underWay.remove();
-            Source.expect("kernel " + sent.kernel, tools.await(sent.reply), AdminReply.Done.class);
-            if (!sent.rest.isEmpty()) {
-                underWay.add(send(sent.kernel, sent.id, sent.rest, round));
-            }
+        QuestionQueue queue = new QuestionQueue(tools::await, Snapshot.KERNELS_AT_ONCE);
+        repairs.forEach((kernel, own) -> {
+            Iterator<AdminRequest> orders = orders(kernel, lastBatches.getOrDefault(kernel, 0L), own, round)
+                    .iterator();
+            queue.add(() -> admin.ask(orders.next()), reply -> sendRest(kernel, reply, orders, queue));
+        });
+        queue.run();
+    }
+
+    private void sendRest(int kernel, AdminReply last, Iterator<AdminRequest> orders, QuestionQueue queue) {
+        Source.expect("kernel " + kernel, last, AdminReply.Done.class);
+        if (orders.hasNext()) {
+            queue.followUp(admin.ask(orders.next()), reply -> sendRest(kernel, reply, orders, queue));
         }
     }
 
     private record Round(ClusterMap map, boolean holdsMoves) {}
 
-    private record SentBatch(int kernel, long id, List<Repair> rest, CompletableFuture<AdminReply> reply) {}
-
-    private SentBatch send(int kernel, long previous, List<Repair> repairs, Round round) {
-        int count = Math.min(BATCH_REPAIRS, repairs.size());
-        Repair.Batch batch = new Repair.Batch(
-                previous, ids.nextLong(1, Long.MAX_VALUE), repairs.subList(0, count), round.holdsMoves);
-        return new SentBatch(
-                kernel,
-                batch.id(),
-                repairs.subList(count, repairs.size()),
-                admin.ask(new AdminRequest.MakeRepairs(kernel, round.map.version(), batch)));
+    private List<AdminRequest> orders(int kernel, long lastBatch, List<Repair> repairs, Round round) {
+        List<AdminRequest> orders = new ArrayList<>();
+        long previous = lastBatch;
+        for (int from = 0; from == 0 || from < repairs.size(); from += BATCH_REPAIRS) {
+            List<Repair> some = repairs.subList(from, Math.min(from + BATCH_REPAIRS, repairs.size()));
+            var batch = new Repair.Batch(previous, ids.nextLong(1, Long.MAX_VALUE), some, round.holdsMoves);
+            orders.add(new AdminRequest.MakeRepairs(kernel, round.map.version(), batch));
+            previous = batch.id();
+        }
+        return orders;
     }
 }

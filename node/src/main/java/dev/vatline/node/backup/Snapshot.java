@@ -5,15 +5,13 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** Reads one consistent cut of a running cluster, as {@link Capture} explains. It blocks. */
@@ -30,8 +28,6 @@ final class Snapshot {
 
         T finish();
     }
-
-    private record Transfer(Source source, CompletableFuture<AdminReply> part) {}
 
     private final AdminClient admin;
     private final Waiter waiter;
@@ -88,9 +84,7 @@ final class Snapshot {
     private <T> T take(AdminReply.Reports reports, BiFunction<Long, Charter, Reader<T>> readers) {
         try {
             findLeaders(reports);
-            Reader<T> reader = readers.apply(id, cut());
-            copy(reader);
-            return reader.finish();
+            return copy(sources, waiter, readers.apply(id, cut()));
         } finally {
             sources.stream().map(Source::end).toList().forEach(waiter::await);
         }
@@ -98,10 +92,10 @@ final class Snapshot {
 
     private Charter cut() {
         for (Step step : List.of(preparation, Step.CUT, Step.CONFIRM)) {
-            List<Transfer> replies = sources.stream()
-                    .map(source -> new Transfer(source, source.ask(step)))
-                    .toList();
-            replies.forEach(reply -> reply.source.expect(waiter.await(reply.part), AdminReply.Done.class));
+            QuestionQueue all = new QuestionQueue(waiter::await, sources.size());
+            sources.forEach(
+                    source -> all.add(() -> source.ask(step), reply -> source.expect(reply, AdminReply.Done.class)));
+            all.run();
         }
         Charter charter = charter(admin, waiter);
         List<Integer> kernels = charter.map().liveKernelIds();
@@ -122,25 +116,23 @@ final class Snapshot {
         }
     }
 
+    /** Reads sources that are ready to be read. */
+    static <T> T copy(List<Source> sources, Waiter waiter, Reader<T> reader) {
+        QuestionQueue queue = new QuestionQueue(waiter::await, KERNELS_AT_ONCE);
+        sources.forEach(source -> queue.add(() -> source.ask(Step.READ), reply -> read(source, reply, queue, reader)));
+        queue.run();
+        return reader.finish();
+    }
+
     /** Each kernel's next part is on its way while the last is read. */
-    private void copy(Reader<?> reader) {
-        Deque<Source> unstarted = new ArrayDeque<>(sources);
-        Deque<Transfer> transfers = new ArrayDeque<>();
-        while (!(transfers.isEmpty() && unstarted.isEmpty())) {
-            while (transfers.size() < KERNELS_AT_ONCE && !unstarted.isEmpty()) {
-                Source source = unstarted.remove();
-                transfers.add(new Transfer(source, source.ask(Step.READ)));
-            }
-            Transfer transfer = transfers.remove();
-            Source source = transfer.source;
-            AdminReply.Part part = source.expect(waiter.await(transfer.part), AdminReply.Part.class);
-            if (part.rows().isEmpty()) {
-                reader.finish(source.kernel);
-                waiter.await(source.end());
-            } else {
-                transfers.add(new Transfer(source, source.ask(Step.READ)));
-                reader.add(source.kernel, part);
-            }
+    private static void read(Source source, AdminReply reply, QuestionQueue queue, Reader<?> reader) {
+        AdminReply.Part part = source.expect(reply, AdminReply.Part.class);
+        if (part.rows().isEmpty()) {
+            reader.finish(source.kernel);
+            queue.followUp(source.end(), _ -> {});
+        } else {
+            queue.followUp(source.ask(Step.READ), next -> read(source, next, queue, reader));
+            reader.add(source.kernel, part);
         }
     }
 

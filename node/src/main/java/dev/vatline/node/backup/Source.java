@@ -41,13 +41,10 @@ final class Source {
     }
 
     static <T extends AdminReply> T expect(String subject, AdminReply reply, Class<T> expected) {
-        return switch (reply) {
-            case AdminReply.Refused(String reason) ->
-                throw new BackupException(subject + ": " + Labels.printable(reason));
-            case AdminReply.Unavailable(String reason) ->
-                throw new BackupException(subject + ": " + Labels.printable(reason));
-            default -> expected.cast(reply);
-        };
+        if (!expected.isInstance(reply)) {
+            throw new BackupException(subject + ": " + Labels.printable(reply.reason()));
+        }
+        return expected.cast(reply);
     }
 
     private AdminRequest request(Step step) {

@@ -27,19 +27,13 @@ public final class StoppedCopy {
      * @throws BackupException and then nothing is left in the folder
      */
     public static Manifest take(AdminClient admin, Waiter waiter, int kernel, Path path, long random, Instant now) {
-        BackupFolder folder = BackupFolder.create(path);
+        BackupFolder folder = BackupFolder.create(path, BackupFolder.STOPPED_MANIFEST);
         long id = new SplittableRandom(random).nextLong(Capture.NONE + 1, Long.MAX_VALUE);
         try {
             AdminReply.Reports reports = Snapshot.status(admin, waiter);
             Charter charter = Snapshot.charter(admin, waiter);
             Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports)));
-            KernelFile file = copy(source, waiter, folder);
-            List<KernelFile> files = charter.map().kernels().stream()
-                    .map(seat -> seat.kernel() == kernel ? file : KernelFile.NONE)
-                    .toList();
-            Manifest manifest = new Manifest(id, now, charter, files);
-            folder.complete(BackupFolder.STOPPED_MANIFEST, manifest);
-            return manifest;
+            return copy(source, waiter, new Backup(id, charter, folder, now, (_, _, _) -> {}));
         } catch (BackupException e) {
             folder.discard();
             throw new BackupException("no copy was made: " + e.getMessage());
@@ -57,17 +51,10 @@ public final class StoppedCopy {
                         "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
     }
 
-    private static KernelFile copy(Source source, Waiter waiter, BackupFolder folder) {
+    private static Manifest copy(Source source, Waiter waiter, Backup writer) {
         try {
             source.expect(waiter.await(source.ask(Step.OPEN_STOPPED)), AdminReply.Done.class);
-            KernelFile.Writer writer = folder.write(source.kernel);
-            while (true) {
-                AdminReply.Part part = source.expect(waiter.await(source.ask(Step.READ)), AdminReply.Part.class);
-                if (part.rows().isEmpty()) {
-                    return writer.finish();
-                }
-                writer.add(part);
-            }
+            return Snapshot.copy(List.of(source), waiter, writer);
         } finally {
             waiter.await(source.end());
         }

@@ -4,7 +4,6 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.examine.Range;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
@@ -15,10 +14,9 @@ import dev.vatline.wire.Value;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * The changes that operators have made, oldest first, out of every kernel and the keepers.
@@ -33,16 +31,12 @@ public record AuditLog(List<Line> entries, List<String> silent) {
         long fromMillis = Math.max(0, since.toEpochMilli());
         List<AuditEntry> entries = new ArrayList<>();
         boolean hasKeepers = readKeepers(probe, fromMillis, entries);
-        Map<Integer, Query> tables = new LinkedHashMap<>();
-        for (int kernel : probe.hosts()) {
-            Range rows = TableKeys.range(
-                    Names.host(kernel),
-                    AuditEntry.TABLE,
-                    TableKeys.ofNumber(fromMillis),
-                    TableKeys.ofNumber(Long.MAX_VALUE));
-            tables.put(kernel, Query.of(rows).withValues(Limits.VALUE_BYTES));
-        }
-        probe.sweep(tables, (_, fact) -> entries.add(entry((Fact.Saved) fact)));
+        byte[] first = TableKeys.ofNumber(fromMillis);
+        byte[] last = TableKeys.ofNumber(Long.MAX_VALUE);
+        IntFunction<Query> table =
+                kernel -> Query.of(TableKeys.range(Names.host(kernel), AuditEntry.TABLE, first, last))
+                        .withValues(Limits.VALUE_BYTES);
+        probe.forEach(Probe.inEach(probe.hosts(), table), Fact.Saved.class, (_, row) -> entries.add(entry(row)));
 
         List<String> silent = new ArrayList<>(
                 probe.silentKernels().stream().map(Charter::show).toList());

@@ -8,18 +8,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Says what holds up a frame that is at rest. */
-final class FrameWaits {
-    private final Why why;
-    private final Probe probe;
-    private final Locator locator;
-    private final Trail trail;
-
-    FrameWaits(Why why) {
-        this.why = why;
-        probe = why.probe;
-        locator = why.locator;
-        trail = why.trail;
-    }
+record FrameWaits(Why why, Probe probe, Locator locator, Trail trail) {
 
     void explain(int kernel, Fact.Resting frame) {
         String what = Words.of(frame);

@@ -4,17 +4,14 @@ import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.wire.ClusterMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 
 /** Reads the graph of all objects at one consistent cut, which is made as a backup's is. It blocks. */
 final class GraphCut {
@@ -23,8 +20,6 @@ final class GraphCut {
 
     /** About what an object, an entry or an edge costs the heap, with the search's own copies. */
     private static final int ITEM_BYTES = 250;
-
-    private record Asked(int kernel, CompletableFuture<AdminReply> reply) {}
 
     private final Probe probe;
     private final long id;
@@ -70,35 +65,31 @@ final class GraphCut {
             throw new IllegalStateException("every kernel must answer, and these do not: " + leaderless);
         }
         try {
-            for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
-                cut.askAll(step, (kernel, reply) -> {
-                    var _ = expect(kernel, reply);
-                    return false;
-                });
-            }
+            List.of(Step.PREPARE, Step.CUT, Step.CONFIRM).forEach(cut::askAll);
             cut.checkKernels();
-            cut.askAll(Step.READ, cut::take);
+            cut.askAll(Step.READ);
             return cut.graph;
         } finally {
-            cut.askAll(Step.END, (_, _) -> false);
+            cut.askAll(Step.END);
         }
     }
 
-    /** Asks the kernels in turn, so that none waits long, and each again for as long as {@code hasMore} says. */
-    private void askAll(Step step, BiPredicate<Integer, AdminReply> hasMore) {
-        Deque<Integer> unasked = new ArrayDeque<>(probe.kernels());
-        Deque<Asked> asked = new ArrayDeque<>();
-        while (!(unasked.isEmpty() && asked.isEmpty())) {
-            while (asked.size() < KERNELS_AT_ONCE && !unasked.isEmpty()) {
-                int kernel = unasked.remove();
-                var request = new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step);
-                asked.add(new Asked(kernel, probe.askLater(kernel, request)));
+    /** Asks the kernels in turn, so that none waits long, and each again for as long as it has rows to read. */
+    private void askAll(Step step) {
+        QuestionQueue queue = probe.queue(KERNELS_AT_ONCE);
+        probe.kernels().forEach(kernel -> ask(kernel, step, queue));
+        queue.run();
+    }
+
+    private void ask(int kernel, Step step, QuestionQueue queue) {
+        var request = new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step);
+        queue.add(() -> probe.askLater(kernel, request), reply -> {
+            if (step == Step.READ && take(kernel, reply)) {
+                ask(kernel, step, queue);
+            } else if (step != Step.END) {
+                var _ = expect(kernel, reply);
             }
-            Asked oldest = asked.remove();
-            if (hasMore.test(oldest.kernel, probe.await(oldest.reply))) {
-                unasked.add(oldest.kernel);
-            }
-        }
+        });
     }
 
     /** A kernel that was added during the cut could hold references. So could a lost one, until its repairs. */

@@ -153,7 +153,7 @@ public record Incidents(
     /** Returns whether any was in another kernel before. */
     private boolean read(Map<Long, Integer> kernels, Consumer<Incident> visitor) {
         boolean[] hasAnyMoved = {false};
-        probe.sweep(probe.kernels(), Query.of(Range.all(space)), (kernel, fact) -> {
+        probe.forEach(probe.everywhere(Query.of(Range.all(space))), Fact.class, (kernel, fact) -> {
             Incident incident = Incident.of(fact);
             if ((vat == null || incident.isOf(vat)) && (type == null || type.equals(incident.type()))) {
                 Integer before = kernels.put(Incident.parse(incident.id()), kernel);
@@ -163,7 +163,6 @@ public record Incidents(
                     hasAnyMoved[0] |= !before.equals(kernel);
                 }
             }
-            return true;
         });
         return hasAnyMoved[0];
     }

@@ -52,25 +52,21 @@ final class Locator {
         List<Found<Fact.Home>> places = new ArrayList<>();
         Deque<Found<Fact.Holding>> entries = new ArrayDeque<>();
         long[] count = {0};
-        probe.sweep(
-                probe.kernels(),
-                Query.of(
-                        Query.Sieve.HOLDERS, name, List.of(Range.row(Space.PLACES, name, 0), Range.all(Space.ENTRIES))),
-                (kernel, fact) -> {
-                    if (fact instanceof Fact.Home home) {
-                        places.add(new Found<>(kernel, home));
-                    } else if (fact instanceof Fact.Holding entry) {
-                        if (entry.isUnresolved()) {
-                            entries.addFirst(new Found<>(kernel, entry));
-                        } else {
-                            entries.addLast(new Found<>(kernel, entry));
-                        }
-                        if (++count[0] > KEPT_HOLDERS) {
-                            entries.removeLast();
-                        }
-                    }
-                    return true;
-                });
+        List<Range> rows = List.of(Range.row(Space.PLACES, name, 0), Range.all(Space.ENTRIES));
+        probe.forEach(probe.everywhere(Query.of(Query.Sieve.HOLDERS, name, rows)), Fact.class, (kernel, fact) -> {
+            if (fact instanceof Fact.Home home) {
+                places.add(new Found<>(kernel, home));
+            } else if (fact instanceof Fact.Holding entry) {
+                if (entry.isUnresolved()) {
+                    entries.addFirst(new Found<>(kernel, entry));
+                } else {
+                    entries.addLast(new Found<>(kernel, entry));
+                }
+                if (++count[0] > KEPT_HOLDERS) {
+                    entries.removeLast();
+                }
+            }
+        });
         return new Holders(places.isEmpty() ? null : places.getFirst(), List.copyOf(entries), count[0]);
     }
 
@@ -90,14 +86,9 @@ final class Locator {
                     Range.under(Space.PACED_CALLS, target),
                     Range.under(Space.INBOXES, vat));
         }
-        return search(
-                                List.of(kernel),
-                                place.name(),
-                                queues,
-                                fact -> fact instanceof Fact.Resting frame && frame.decides(place.name()))
-                        instanceof Found<Fact>(int _, Fact.Resting call)
-                ? call
-                : null;
+        Found<Fact.Resting> call =
+                search(List.of(kernel), place.name(), queues, Fact.Resting.class, frame -> frame.decides(place.name()));
+        return call == null ? null : call.fact();
     }
 
     /** What a promise or a ticket will be answered by: a frame at rest, or the place in which its watcher waits. */
@@ -105,27 +96,21 @@ final class Locator {
     Found<Fact> decider(long name) {
         List<Range> everywhere =
                 Stream.concat(FRAMES.stream(), WATCHERS.stream()).toList();
-        Found<Fact> found = search(probe.kernels(), name, everywhere, fact -> switch (fact) {
+        Found<Fact> found = search(probe.kernels(), name, everywhere, Fact.class, fact -> switch (fact) {
             case Fact.Resting frame -> frame.decides(name);
             case Fact.Home place -> place.name() != name;
             default -> true;
         });
         return found instanceof Found<Fact>(int kernel, Fact.Subscription watcher)
-                ? search(List.of(kernel), watcher.roster(), List.of(Range.all(Space.PLACES)), _ -> true)
+                ? search(List.of(kernel), watcher.roster(), List.of(Range.all(Space.PLACES)), Fact.class, _ -> true)
                 : found;
     }
 
     /** A frame at rest that concerns a name. Those that are not {@code evenQueued} are on links and at gates. */
     @Nullable
     Found<Fact.Resting> frame(long name, Predicate<Fact.Resting> isWanted, boolean evenQueued) {
-        return search(
-                                probe.kernels(),
-                                name,
-                                evenQueued ? FRAMES : List.of(Range.all(Space.PARKED), Range.all(Space.OUTBOXES)),
-                                fact -> fact instanceof Fact.Resting frame && isWanted.test(frame))
-                        instanceof Found<Fact>(int kernel, Fact.Resting frame)
-                ? new Found<>(kernel, frame)
-                : null;
+        List<Range> ranges = evenQueued ? FRAMES : List.of(Range.all(Space.PARKED), Range.all(Space.OUTBOXES));
+        return search(probe.kernels(), name, ranges, Fact.Resting.class, isWanted);
     }
 
     /** The frame that has a position on a link into a kernel, if it is parked there or has not left its sender. */
@@ -136,18 +121,10 @@ final class Locator {
             return new Found<>(receiver, parked);
         }
         long sequence = Position.sequence(position);
-        List<Found<Fact.Resting>> found = new ArrayList<>();
-        probe.sweep(
-                List.of(Position.sender(position)),
-                Query.of(Range.under(Space.OUTBOXES, receiver)).atMost(1024),
-                (kernel, fact) -> {
-                    Fact.Resting frame = (Fact.Resting) fact;
-                    if (frame.index() == sequence) {
-                        found.add(new Found<>(kernel, frame));
-                    }
-                    return frame.index() < sequence;
-                });
-        return found.isEmpty() ? null : found.getFirst();
+        Query outbox = Query.of(Range.under(Space.OUTBOXES, receiver)).atMost(1024);
+        Found<Fact.Resting> next = probe.find(
+                Map.of(Position.sender(position), outbox), Fact.Resting.class, (_, frame) -> frame.index() >= sequence);
+        return next != null && next.fact().index() == sequence ? next : null;
     }
 
     long vatOf(long object) {
@@ -173,16 +150,11 @@ final class Locator {
         });
     }
 
-    private @Nullable Found<Fact> search(
-            List<Integer> kernels, long name, List<Range> ranges, Predicate<Fact> isWanted) {
-        List<Found<Fact>> found = new ArrayList<>();
-        probe.sweep(kernels, Query.of(Query.Sieve.CONCERNING, name, ranges).atMost(256), (kernel, fact) -> {
-            if (isWanted.test(fact) && !hasArrived(kernel, fact)) {
-                found.add(new Found<>(kernel, fact));
-            }
-            return found.isEmpty();
-        });
-        return found.isEmpty() ? null : found.getFirst();
+    private <T extends Fact> @Nullable Found<T> search(
+            List<Integer> kernels, long name, List<Range> ranges, Class<T> type, Predicate<T> isWanted) {
+        Query query = Query.of(Query.Sieve.CONCERNING, name, ranges).atMost(256);
+        return probe.find(
+                Probe.inEach(kernels, _ -> query), type, (at, fact) -> isWanted.test(fact) && !hasArrived(at, fact));
     }
 
     /** An outbox keeps a frame until it is acknowledged, which can be long after it has arrived. */

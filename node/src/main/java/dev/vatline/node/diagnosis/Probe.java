@@ -12,14 +12,12 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.wire.ClusterMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +26,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,6 @@ public final class Probe {
 
     private static final int AT_ONCE = 128;
     private static final long ARRIVAL_PATIENCE_MILLIS = 10_000;
-
-    private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}
 
     private final Administration client;
     private final Waiter waiter;
@@ -144,15 +142,10 @@ public final class Probe {
      * @return each kernel's time when it was asked. Vats that it stops from then on have not been waited for.
      */
     Map<Integer, Long> awaitArrivals() {
-        List<VatMove> moves = new ArrayList<>();
-        sweep(kernels(), Query.of(Range.all(Space.LEAVING_VATS)), (_, fact) -> {
-            if (fact instanceof Fact.Leaving(VatMove move, boolean hasStopped) && hasStopped) {
-                moves.add(move);
-            }
-            return true;
-        });
+        List<Fact.Leaving> moves = new ArrayList<>();
+        forEach(everywhere(Query.of(Range.all(Space.LEAVING_VATS))), Fact.Leaving.class, (_, move) -> moves.add(move));
         Map<Integer, Long> askedMillis = new TreeMap<>(clocks);
-        moves.forEach(this::awaitArrival);
+        moves.stream().filter(Fact.Leaving::hasStopped).forEach(leaving -> awaitArrival(leaving.move()));
         return askedMillis;
     }
 
@@ -199,48 +192,70 @@ public final class Probe {
     /** Up to the query's limit of facts. */
     <T extends Fact> List<T> read(int kernel, Query query, Class<T> type) {
         List<T> facts = new ArrayList<>();
-        sweep(List.of(kernel), query, (_, fact) -> {
-            if (type.isInstance(fact)) {
-                facts.add(type.cast(fact));
-            }
-            return facts.size() < query.limit();
+        var _ = find(Map.of(kernel, query), type, (_, fact) -> {
+            facts.add(fact);
+            return facts.size() >= query.limit();
         });
         return facts;
     }
 
-    /** Reads from all the kernels side by side, so that a small one is not behind a large one, while {@code more} says so. */
-    void sweep(Collection<Integer> kernels, Query query, BiPredicate<Integer, Fact> more) {
-        Map<Integer, Query> queries = new LinkedHashMap<>();
-        kernels.forEach(kernel -> queries.put(kernel, query));
-        sweep(queries, more);
+    /** The same query for every kernel. */
+    Map<Integer, Query> everywhere(Query query) {
+        return inEach(kernels(), _ -> query);
     }
 
-    void sweep(Map<Integer, Query> queries, BiPredicate<Integer, Fact> more) {
-        Deque<Map.Entry<Integer, Query>> unasked = new ArrayDeque<>(queries.entrySet());
-        unasked.removeIf(next -> isSilent(next.getKey()));
-        Deque<Asked> asked = new ArrayDeque<>();
-        while (!unasked.isEmpty() || !asked.isEmpty()) {
-            while (asked.size() < AT_ONCE && !unasked.isEmpty()) {
-                Map.Entry<Integer, Query> next = unasked.remove();
-                int kernel = serving(next.getKey());
-                Query query = next.getValue();
-                asked.add(new Asked(kernel, query, askLater(kernel, new AdminRequest.Examine(kernel, query))));
+    static Map<Integer, Query> inEach(Collection<Integer> kernels, IntFunction<Query> query) {
+        Map<Integer, Query> queries = new LinkedHashMap<>();
+        kernels.forEach(kernel -> queries.put(kernel, query.apply(kernel)));
+        return queries;
+    }
+
+    /** Gives each fact of a type to an action, with its kernel. */
+    <T extends Fact> void forEach(Map<Integer, Query> queries, Class<T> type, BiConsumer<Integer, T> action) {
+        var _ = find(queries, type, (kernel, fact) -> {
+            action.accept(kernel, fact);
+            return false;
+        });
+    }
+
+    /** Reads from all the kernels side by side, so that a small one is not behind a large one, until a fact is wanted. */
+    <T extends Fact> @Nullable Found<T> find(
+            Map<Integer, Query> queries, Class<T> type, BiPredicate<Integer, T> isWanted) {
+        List<Found<T>> found = new ArrayList<>();
+        QuestionQueue queue = queue(AT_ONCE);
+        BiPredicate<Integer, Fact> isLast = (kernel, fact) -> {
+            if (type.isInstance(fact) && isWanted.test(kernel, type.cast(fact))) {
+                found.add(new Found<>(kernel, type.cast(fact)));
             }
-            Asked oldest = asked.remove();
-            Page page = page(oldest);
-            if (page == null) {
-                continue;
+            return !found.isEmpty();
+        };
+        queries.forEach((kernel, query) -> {
+            if (!isSilent(kernel)) {
+                examine(serving(kernel), query, queue, isLast);
             }
-            for (Fact fact : page.facts()) {
-                if (!more.test(oldest.kernel, fact)) {
-                    return;
-                }
+        });
+        queue.run();
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private void examine(int kernel, Query query, QuestionQueue queue, BiPredicate<Integer, Fact> isLast) {
+        queue.add(() -> askLater(kernel, new AdminRequest.Examine(kernel, query)), reply -> {
+            if (reply instanceof AdminReply.Unavailable) {
+                silent.add(kernel);
+                return;
+            }
+            Page page = reply.expect(AdminReply.Examined.class).page();
+            clocks.put(kernel, page.timeMillis());
+            rowsRead += page.rowsRead();
+            if (page.facts().stream().anyMatch(fact -> isLast.test(kernel, fact))) {
+                queue.clear();
+                return;
             }
             if (!page.rest().isEmpty()) {
-                unasked.add(Map.entry(oldest.kernel, next(oldest.query, page)));
+                examine(kernel, next(query, page), queue, isLast);
             }
-            progress.read(rowsRead, unasked.size() + asked.size());
-        }
+            progress.read(rowsRead, queue.size());
+        });
     }
 
     AdminReply ask(int kernel, AdminRequest request) {
@@ -251,8 +266,8 @@ public final class Probe {
         return route(kernel).ask(request, AdminClient.ELECTION_PATIENCE);
     }
 
-    AdminReply await(CompletableFuture<AdminReply> reply) {
-        return waiter.await(reply);
+    QuestionQueue queue(int atOnce) {
+        return new QuestionQueue(waiter::await, atOnce);
     }
 
     /** Asks anew for the term of each kernel that has a leader. */
@@ -261,10 +276,7 @@ public final class Probe {
     }
 
     private AdminReply.Reports status() {
-        return switch (waiter.await(client.ask(new AdminRequest.Status()))) {
-            case AdminReply.Reports answer -> answer;
-            case AdminReply other -> throw failure(other);
-        };
+        return waiter.await(client.ask(new AdminRequest.Status())).expect(AdminReply.Reports.class);
     }
 
     void noteRows(int rows) {
@@ -293,29 +305,5 @@ public final class Probe {
         List<Range> rest = new ArrayList<>(page.rest());
         Collections.rotate(rest, query.sieve() == Query.Sieve.CONCERNING ? -1 : 0);
         return query.over(rest);
-    }
-
-    private @Nullable Page page(Asked asked) {
-        return switch (waiter.await(asked.reply)) {
-            case AdminReply.Examined(Page page) -> {
-                clocks.put(asked.kernel, page.timeMillis());
-                rowsRead += page.rowsRead();
-                yield page;
-            }
-            case AdminReply.Unavailable _ -> {
-                silent.add(asked.kernel);
-                yield null;
-            }
-            case AdminReply other -> throw failure(other);
-        };
-    }
-
-    private static IllegalStateException failure(AdminReply reply) {
-        return new IllegalStateException(Labels.printable(
-                switch (reply) {
-                    case AdminReply.Refused(String reason) -> reason;
-                    case AdminReply.Unavailable(String reason) -> "the cluster did not answer: " + reason;
-                    default -> "the cluster gave an answer to something else";
-                }));
     }
 }

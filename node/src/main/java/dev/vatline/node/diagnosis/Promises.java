@@ -8,12 +8,11 @@ import dev.vatline.kernel.examine.Ranking;
 import dev.vatline.kernel.store.Space;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The unresolved promises that have waited longest, or have the most queued behind them. */
@@ -43,27 +42,15 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
         List<Range> ranges = order == Query.Sieve.OLDEST
                 ? List.of(Range.all(Space.PLACES), Range.all(Space.ENTRIES))
                 : List.of(Range.all(Space.PLACES));
-        Comparator<Found<Fact>> best = Comparator.comparing(Found::fact, Ranking.order(order));
-        TreeSet<Found<Fact>> ranked = new TreeSet<>(best);
-        Map<Long, Found<Fact>> byName = new HashMap<>();
-        probe.sweep(
-                probe.kernels(),
-                Query.of(order, Names.NONE, ranges).atMost(limit).withValues(0),
-                (kernel, fact) -> {
-                    Found<Fact> found = new Found<>(kernel, fact);
-                    Found<Fact> earlier = byName.get(Ranking.name(fact));
-                    if (earlier == null || best.compare(found, earlier) < 0) {
-                        if (earlier != null) {
-                            ranked.remove(earlier);
-                        }
-                        ranked.add(found);
-                        byName.put(Ranking.name(fact), found);
-                        if (ranked.size() > limit) {
-                            byName.remove(Ranking.name(ranked.removeLast().fact()));
-                        }
-                    }
-                    return true;
-                });
+        Query query = Query.of(order, Names.NONE, ranges).atMost(limit).withValues(0);
+        List<Found<Fact>> candidates = new ArrayList<>();
+        probe.forEach(probe.everywhere(query), Fact.class, (kernel, fact) -> {
+            candidates.add(new Found<>(kernel, fact));
+            if (candidates.size() > 2 * limit) {
+                candidates.retainAll(Set.copyOf(Ranking.best(candidates, Found::fact, query)));
+            }
+        });
+        List<Found<Fact>> ranked = Ranking.best(candidates, Found::fact, query);
         Map<Long, Fact> details = details(probe, ranked);
         return new Promises(
                 ranked.stream().map(found -> row(probe, found, details)).toList(),
@@ -83,12 +70,12 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
             }
         }
         Map<Integer, Query> queries = new TreeMap<>();
-        rows.forEach((kernel, ranges) -> queries.put(kernel, Query.of(Query.Sieve.ALL, Names.NONE, ranges)));
+        rows.forEach((kernel, ranges) -> queries.put(kernel, Query.of(ranges)));
         Map<Long, Fact> details = new HashMap<>();
-        probe.sweep(queries, (_, fact) -> {
-            details.put(fact instanceof Fact.Hosted vat ? vat.id() : Ranking.name(fact), fact);
-            return true;
-        });
+        probe.forEach(
+                queries,
+                Fact.class,
+                (_, fact) -> details.put(fact instanceof Fact.Hosted vat ? vat.id() : Ranking.name(fact), fact));
         return details;
     }
 

@@ -33,12 +33,7 @@ final class Rereading {
         Map<Integer, Query> queries = new LinkedHashMap<>();
         begunMillis.forEach((kernel, millis) -> queries.put(kernel, Query.of(Query.Sieve.STOPS, millis, List.of())));
         Map<Long, Integer> stopped = new HashMap<>();
-        probe.sweep(queries, (kernel, fact) -> {
-            if (fact instanceof Fact.Stopped(long vat)) {
-                stopped.put(vat, kernel);
-            }
-            return true;
-        });
+        probe.forEach(queries, Fact.Stopped.class, (kernel, stop) -> stopped.put(stop.vat(), kernel));
         return stopped;
     }
 }

@@ -12,21 +12,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Says who has a resolver, and what they are waiting for. */
-final class ResolverWaits {
+record ResolverWaits(Why why, Probe probe, Locator locator, Trail trail) {
     private static final int SHOWN = 4;
     private static final int EXAMINED_PROMISES = 10_000;
-
-    private final Why why;
-    private final Probe probe;
-    private final Locator locator;
-    private final Trail trail;
-
-    ResolverWaits(Why why) {
-        this.why = why;
-        probe = why.probe;
-        locator = why.locator;
-        trail = why.trail;
-    }
 
     void explain(long resolver) {
         List<Found<Fact.Holding>> holders = locator.holders(resolver).entries().stream()
@@ -127,15 +115,9 @@ final class ResolverWaits {
                 .limit(EXAMINED_PROMISES)
                 .mapToObj(promise -> Range.row(Space.ENTRIES, vat, promise))
                 .toList();
-        List<Fact.Holding> untold =
-                probe
-                        .read(
-                                kernel,
-                                Query.of(Query.Sieve.ALL, Names.NONE, rows).withValues(0),
-                                Fact.Holding.class)
-                        .stream()
-                        .filter(Fact.Holding::isUnresolved)
-                        .toList();
+        List<Fact.Holding> untold = probe.read(kernel, Query.of(rows).withValues(0), Fact.Holding.class).stream()
+                .filter(Fact.Holding::isUnresolved)
+                .toList();
         untold.stream().limit(SHOWN).forEach(entry -> why.entry(kernel, entry));
         more(kernel, (long) untold.size() - SHOWN + Math.max(0, promises.length - EXAMINED_PROMISES), "more promise");
     }

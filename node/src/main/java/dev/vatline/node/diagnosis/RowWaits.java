@@ -88,12 +88,11 @@ public record RowWaits(String vat, List<Row> rows) {
         long[] mentioned = row.value().references();
         List<Fact.Continuing> steps = new ArrayList<>();
         Query all = Query.of(Range.under(Space.CONTINUATIONS, vat)).withValues(VatContents.VALUE_BYTES);
-        probe.sweep(List.of(kernel), all, (_, fact) -> {
-            if (fact instanceof Fact.Continuing step
-                    && (step.object() == row.owner() ? hasKey(step, key) : Via.contains(mentioned, step.object()))) {
+        var _ = probe.find(Map.of(kernel, all), Fact.Continuing.class, (_, step) -> {
+            if (step.object() == row.owner() ? hasKey(step, key) : Via.contains(mentioned, step.object())) {
                 steps.add(step);
             }
-            return steps.size() < MOST_STEPS;
+            return steps.size() == MOST_STEPS;
         });
         List<Explanation> promises = LongStream.concat(
                         Arrays.stream(mentioned), steps.stream().flatMapToLong(step -> Arrays.stream(step.promises())))

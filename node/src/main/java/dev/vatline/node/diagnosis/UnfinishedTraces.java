@@ -31,12 +31,10 @@ public final class UnfinishedTraces {
         }
         rows.keySet().retainAll(probe.kernels());
         Map<Integer, Query> queries = new TreeMap<>();
-        rows.forEach((kernel, ranges) -> queries.put(kernel, Query.of(ranges.toArray(Range[]::new))));
+        rows.forEach((kernel, ranges) -> queries.put(kernel, Query.of(ranges)));
         Set<TraceId> unfinished = new HashSet<>();
-        probe.sweep(queries, (_, fact) -> {
-            unfinished.addAll(traces.getOrDefault(waiting(fact), Set.of()));
-            return true;
-        });
+        probe.forEach(
+                queries, Fact.class, (_, fact) -> unfinished.addAll(traces.getOrDefault(waiting(fact), Set.of())));
         return unfinished;
     }
 

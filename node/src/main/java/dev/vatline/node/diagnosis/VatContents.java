@@ -113,7 +113,8 @@ public record VatContents(
 
     private static VatContents of(Probe probe, Fact.Hosted found, int kernel, Selection selection) {
         long id = found.id();
-        List<Range> mail = List.of(Range.under(Space.OPEN_CALLS, id), Range.under(Space.INBOXES, id));
+        Query mail = Query.of(Range.under(Space.OPEN_CALLS, id), Range.under(Space.INBOXES, id))
+                .atMost(selection.limit + 1);
         VatContents contents = new VatContents(
                 found.name(),
                 Names.show(id),
@@ -131,14 +132,7 @@ public record VatContents(
                         selection,
                         step -> Names.show(step.id()),
                         step -> continuation(probe, kernel, step)),
-                part(
-                        probe.read(
-                                kernel,
-                                Query.of(Query.Sieve.ALL, Names.NONE, mail).atMost(selection.limit + 1),
-                                Fact.Resting.class),
-                        selection,
-                        _ -> "",
-                        VatContents::message));
+                part(probe.read(kernel, mail, Fact.Resting.class), selection, _ -> "", VatContents::message));
         if (probe.isSilent(kernel)) {
             throw new IllegalStateException("kernel " + kernel + " stopped answering");
         }
@@ -147,14 +141,15 @@ public record VatContents(
 
     static Fact.Hosted find(Probe probe, String name) {
         List<Fact.Hosted> found = new ArrayList<>();
-        Runnable search = () ->
-                probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(name), (kernel, fact) -> {
-                    if (fact instanceof Fact.Hosted vat && vat.name().equals(name) && !vat.isEnding()) {
-                        found.addFirst(vat);
-                        probe.noteHome(vat.id(), kernel);
-                    }
-                    return found.isEmpty() || found.getFirst().isSession();
-                });
+        Map<Integer, Query> named =
+                probe.everywhere(Query.of(Range.all(Space.VATS)).named(name));
+        Runnable search = () -> probe.find(named, Fact.Hosted.class, (kernel, vat) -> {
+            if (vat.name().equals(name) && !vat.isEnding()) {
+                found.addFirst(vat);
+                probe.noteHome(vat.id(), kernel);
+            }
+            return !found.isEmpty() && !found.getFirst().isSession();
+        });
         search.run();
         if (found.isEmpty()) {
             Rereading.run(probe, search);

@@ -13,11 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +82,34 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
         boolean isCut;
         boolean isEstimate;
 
+        void add(Fact.OfVat fact) {
+            switch (fact) {
+                case Fact.Total total -> {
+                    rows.merge(total.space(), total.rows(), Long::sum);
+                    savedBytes += total.bytes();
+                }
+                case Fact.Sizes(long _, SavedSizes.Totals sizes) -> {
+                    rows.put(Space.STATES, sizes.objects());
+                    rows.put(Space.OBJECT_ROWS, sizes.tableRows());
+                    rows.put(Space.ENTRIES, sizes.references());
+                    rows.put(Space.CONTINUATIONS, sizes.continuations());
+                    savedBytes = sizes.bytes();
+                    isEstimate = sizes.isEstimate();
+                }
+                case Fact.Flow flow -> {
+                    undeliveredBytes += flow.undeliveredBytes();
+                    isPaced |= flow.isPaced();
+                    isCut |= flow.isCut();
+                }
+                case Fact.Paced pace -> {
+                    heldBack += pace.calls();
+                    isPaced = true;
+                }
+                case Fact.Stalled stall -> heldBack += stall.calls();
+                case Fact.Attendance client -> heldBack += client.openCalls();
+            }
+        }
+
         Row row(Fact.Hosted it) {
             return new Row(
                     it.name(),
@@ -111,59 +136,44 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
     public static VatSizes list(Probe probe, String prefix, Order order, int limit, Counting counting) {
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
-        Runnable search = () ->
-                probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
-                    if (fact instanceof Fact.Hosted vat && !Names.isSystemVat(vat.id())) {
-                        Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
-                        own.vat = own.vat == null || own.kernel != kernel ? vat : own.vat;
-                        own.kernel = kernel;
-                        kernels.add(kernel);
-                    }
-                    if (sums.size() > MOST_VATS) {
-                        throw new IllegalStateException("there are over " + MOST_VATS + " vats: give a prefix");
-                    }
-                    return true;
-                });
+        Map<Integer, Query> named =
+                probe.everywhere(Query.of(Range.all(Space.VATS)).named(prefix));
+        Runnable search = () -> probe.forEach(named, Fact.Hosted.class, (kernel, vat) -> {
+            if (!Names.isSystemVat(vat.id())) {
+                Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
+                own.vat = own.vat == null || own.kernel != kernel ? vat : own.vat;
+                own.kernel = kernel;
+                kernels.add(kernel);
+            }
+            if (sums.size() > MOST_VATS) {
+                throw new IllegalStateException("there are over " + MOST_VATS + " vats: give a prefix");
+            }
+        });
         // This comes first, since a kernel at which a vat takes long to arrive then counts as silent.
         search.run();
         Rereading.run(probe, search);
-        probe.sweep(
-                kernels,
-                Query.of(
-                        Range.all(Space.CONNECTIONS),
-                        Range.all(Space.PACES),
-                        Range.all(Space.STALLS),
-                        Range.all(Space.SESSIONS)),
-                (kernel, fact) -> add(kernel, fact, sums));
+        add(probe, kernels, sums, Query.Sieve.ALL, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
         if (counting == Counting.COUNTERS) {
-            probe.sweep(kernels, Query.of(Range.all(Space.SAVED_SIZES)), (kernel, fact) -> add(kernel, fact, sums));
+            add(probe, kernels, sums, Query.Sieve.ALL, Space.SAVED_SIZES);
         } else if (counting == Counting.EXACT) {
-            List<Range> saved = Stream.of(Space.STATES, Space.OBJECT_ROWS, Space.ENTRIES, Space.CONTINUATIONS)
-                    .map(Range::all)
-                    .toList();
-            probe.sweep(
-                    kernels,
-                    Query.of(Query.Sieve.TOTALS, Names.NONE, saved),
-                    (kernel, fact) -> add(kernel, fact, sums));
+            add(probe, kernels, sums, Query.Sieve.TOTALS, SavedSizes.SPACES.toArray(Space[]::new));
         }
         Comparator<Row> byName =
                 Comparator.comparing(Row::isClient).thenComparing(Row::name).thenComparing(Row::id);
         Comparator<Row> first = switch (order) {
             case NAME -> byName;
-            case SIZE -> Comparator.comparingLong(Row::savedBytes).reversed().thenComparing(byName);
-            case CALLS ->
-                Comparator.comparingDouble(Row::callsPerSecond).reversed().thenComparing(byName);
-            case CPU -> Comparator.comparingDouble(Row::cores).reversed().thenComparing(byName);
+            case SIZE -> Comparator.comparingLong(Row::savedBytes).reversed();
+            case CALLS -> Comparator.comparingDouble(Row::callsPerSecond).reversed();
+            case CPU -> Comparator.comparingDouble(Row::cores).reversed();
             case BACKLOG ->
                 Comparator.<Row>comparingLong(row -> row.inbox + row.heldBack)
                         .thenComparingLong(Row::undeliveredBytes)
-                        .reversed()
-                        .thenComparing(byName);
+                        .reversed();
         };
         return new VatSizes(
                 sums.values().stream()
                         .map(it -> it.row(Objects.requireNonNull(it.vat)))
-                        .sorted(first)
+                        .sorted(first.thenComparing(byName))
                         .limit(limit)
                         .toList(),
                 sums.size(),
@@ -171,46 +181,16 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
                 probe.silentKernels());
     }
 
-    private static boolean add(int kernel, Fact fact, Map<Long, Sums> sumsByVat) {
-        // During a move, another kernel has a copy of a vat's rows.
-        LongFunction<@Nullable Sums> all = vat -> {
-            Sums sums = sumsByVat.get(vat);
-            return sums != null && sums.kernel == kernel ? sums : null;
-        };
-        switch (fact) {
-            case Fact.Total total ->
-                update(all, total.vat(), sums -> {
-                    sums.rows.merge(total.space(), total.rows(), Long::sum);
-                    sums.savedBytes += total.bytes();
-                });
-            case Fact.Sizes(long vat, SavedSizes.Totals sizes) ->
-                update(all, vat, sums -> {
-                    sums.rows.put(Space.STATES, sizes.objects());
-                    sums.rows.put(Space.OBJECT_ROWS, sizes.tableRows());
-                    sums.rows.put(Space.ENTRIES, sizes.references());
-                    sums.rows.put(Space.CONTINUATIONS, sizes.continuations());
-                    sums.savedBytes = sizes.bytes();
-                    sums.isEstimate = sizes.isEstimate();
-                });
-            case Fact.Flow flow ->
-                update(all, flow.vat(), sums -> {
-                    sums.undeliveredBytes += flow.undeliveredBytes();
-                    sums.isPaced |= flow.isPaced();
-                    sums.isCut |= flow.isCut();
-                });
-            case Fact.Paced pace ->
-                update(all, pace.vat(), sums -> {
-                    sums.heldBack += pace.calls();
-                    sums.isPaced = true;
-                });
-            case Fact.Stalled stall -> update(all, stall.vat(), sums -> sums.heldBack += stall.calls());
-            case Fact.Attendance client -> update(all, client.session(), sums -> sums.heldBack += client.openCalls());
-            default -> {}
-        }
-        return true;
-    }
-
-    private static void update(LongFunction<@Nullable Sums> all, long vat, Consumer<Sums> change) {
-        Optional.ofNullable(all.apply(vat)).ifPresent(change);
+    private static void add(
+            Probe probe, Set<Integer> kernels, Map<Long, Sums> sums, Query.Sieve sieve, Space... spaces) {
+        Query query =
+                Query.of(sieve, Names.NONE, Stream.of(spaces).map(Range::all).toList());
+        probe.forEach(Probe.inEach(kernels, _ -> query), Fact.OfVat.class, (kernel, fact) -> {
+            Sums own = sums.get(fact.vat());
+            // During a move, another kernel has a copy of a vat's rows.
+            if (own != null && own.kernel == kernel) {
+                own.add(fact);
+            }
+        });
     }
 }

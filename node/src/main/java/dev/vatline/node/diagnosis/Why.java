@@ -29,7 +29,7 @@ public final class Why {
         this.probe = probe;
         locator = new Locator(probe);
         traffic = new Traffic(probe, locator, trail);
-        frames = new FrameWaits(this);
+        frames = new FrameWaits(this, probe, locator, trail);
     }
 
     /** Kernels are read one after another, so in a chain that is moving, some steps may be a moment old. */
@@ -211,7 +211,7 @@ public final class Why {
                         name,
                         ageMillis,
                         subject + " waits for its resolver " + Names.show(cause) + " to be used",
-                        () -> new ResolverWaits(this).explain(cause));
+                        () -> new ResolverWaits(this, probe, locator, trail).explain(cause));
             case RECORD ->
                 trail.add(
                         Wait.Kind.UNDECIDED,
