@@ -6,6 +6,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ public final class ClusterOptions {
     }
 
     /** For calls. On the local cluster they cross the injected delays, from the first region unless told otherwise. */
-    public ClientOptions clientOptions() throws IOException {
+    public ClientOptions clientOptions() {
         if (isRemote()) {
             return remote();
         }
@@ -59,7 +60,7 @@ public final class ClusterOptions {
     }
 
     /** For administration. On the local cluster it reaches every node, whatever partitions are injected. */
-    public ClientOptions operatorOptions() throws IOException {
+    public ClientOptions operatorOptions() {
         if (isRemote()) {
             return remote();
         }
@@ -80,12 +81,12 @@ public final class ClusterOptions {
                 "no local cluster is running; start one with 'vatline cluster up', or name another with --connect");
     }
 
-    private ClientOptions withOwnToken(ClientOptions options) throws IOException {
+    private ClientOptions withOwnToken(ClientOptions options) {
         String token = token();
         return token == null ? options : options.withToken(token);
     }
 
-    private ClientOptions remote() throws IOException {
+    private ClientOptions remote() {
         String token = token();
         if (addresses == null || authority == null || token == null) {
             throw new IllegalArgumentException("--connect also needs --authority, and --token-file or VATLINE_TOKEN");
@@ -96,11 +97,16 @@ public final class ClusterOptions {
         return ClientOptions.of(parsed, authority, token).inRegion(region);
     }
 
-    private @Nullable String token() throws IOException {
+    private @Nullable String token() {
         if (tokenFile == null) {
             return System.getenv("VATLINE_TOKEN");
         }
-        String token = new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);
+        String token;
+        try {
+            token = new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         PrivateFiles.requirePrivate(tokenFile);
         if (!token.matches("\uFEFF?\\s*[!-~]+\\s*")) {
             throw new IllegalArgumentException(tokenFile

@@ -124,7 +124,7 @@ public final class Main {
                 .usageMessage()
                 .footer(
                         "In a checkout, 'test' runs every check, 'audit' checks the manual's promises from outside, and 'release' builds the archive.");
-        Usage.hideEmptyDefaults(commandLine);
+        Usage.hideEmptyParts(commandLine);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -1,5 +1,6 @@
 package dev.vatline.cli;
 
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_EXIT_CODE_LIST_HEADING;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_OPTION_LIST;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_PARAMETER_LIST;
 
@@ -20,10 +21,13 @@ public final class Usage {
     }
 
     /** A positional parameter's field has a value only for the null checker, and an empty list says nothing. */
-    static void hideEmptyDefaults(CommandLine commandLine) {
+    static void hideEmptyParts(CommandLine commandLine) {
         var sections = new HashMap<>(commandLine.getHelpSectionMap());
         sections.put(SECTION_KEY_PARAMETER_LIST, help -> help.parameterList().replaceAll(" +Default:.*\\R", ""));
         sections.put(SECTION_KEY_OPTION_LIST, help -> help.optionList().replaceAll(" +Default: ?(\\[]|null)?\\R", ""));
+        sections.put(
+                SECTION_KEY_EXIT_CODE_LIST_HEADING,
+                help -> help.exitCodeList().isEmpty() ? "" : "%nExit codes:%n".formatted());
         commandLine.setHelpSectionMap(sections);
     }
 }

@@ -1,7 +1,6 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.api.Failure;
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.order.Survey;
@@ -13,7 +12,6 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
-import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -69,43 +67,47 @@ public final class AbandonCommand implements Callable<Integer> {
     private boolean forgetsKeys;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Override
-    public Integer call() throws IOException {
-        try (Operator operator = new Operator(cluster)) {
-            ClusterMap map = operator.charter().map();
-            List<Integer> lost = choose(operator, map);
-            if (!lost.isEmpty() && !isSure) {
-                System.out.printf(
-                        "This would give up %s for good, with all their vats and sessions: %s.%nAdd --yes to do it.%n",
-                        Words.count(lost.size(), "kernel"), lost);
-                return ExitCode.USAGE;
+    public Integer call() {
+        ClusterMap map = operator.charter().map();
+        List<Integer> lost = choose(map);
+        if (!lost.isEmpty() && !isSure) {
+            System.out.printf(
+                    "This would give up %s for good, with all their vats and sessions: %s.%nAdd --yes to do it.%n",
+                    Words.count(lost.size(), "kernel"), lost);
+            return ExitCode.USAGE;
+        }
+        if (!lost.isEmpty()) {
+            operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
+            System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
+        }
+        print(salvage());
+        if (forgetsKeys) {
+            try (Client client =
+                    Client.connect(operator.cluster.operatorOptions().inRegion(null))) {
+                client.await(client.frontDesk().forgetLostKeys());
             }
-            if (!lost.isEmpty()) {
-                operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
-                System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
-            }
-            print(salvage(operator));
-            if (forgetsKeys) {
-                try (Client client = Client.connect(cluster.operatorOptions().inRegion(null))) {
-                    client.await(client.frontDesk().forgetLostKeys());
-                }
-            } else if (!lost.isEmpty()) {
-                System.out.println("Keys and session names that they may have had are refused with KeyLost, until they"
-                        + " would have expired. Once no caller is retrying, run `vatline abandon --forget-keys`.");
-            }
+        } else if (!lost.isEmpty()) {
+            System.out.println("Keys and session names that they may have had are refused with KeyLost, until they"
+                    + " would have expired. Once no caller is retrying, run `vatline abandon --forget-keys`.");
         }
         return 0;
     }
 
-    private List<Integer> choose(Operator operator, ClusterMap map) {
-        Set<Integer> lost = new TreeSet<>(kernels);
-        if (lost.stream()
+    /** The kernels that an option names, in order. */
+    static List<Integer> existing(List<Integer> kernels, ClusterMap map) {
+        if (kernels.stream()
                 .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
             throw new IllegalArgumentException(
                     "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
         }
+        return kernels.stream().distinct().sorted().toList();
+    }
+
+    private List<Integer> choose(ClusterMap map) {
+        Set<Integer> lost = new TreeSet<>(existing(kernels, map));
         if (region != null) {
             if (map.nodes().stream().noneMatch(node -> node.region().equals(region))) {
                 throw new IllegalArgumentException(
@@ -123,9 +125,12 @@ public final class AbandonCommand implements Callable<Integer> {
         return List.copyOf(lost);
     }
 
-    private Salvage.Report salvage(Operator operator) throws IOException {
+    private Salvage.Report salvage() {
         try {
-            return new Salvage(operator.client(), new Tools(cluster.operatorOptions()), new SecureRandom().nextLong())
+            return new Salvage(
+                            operator.client(),
+                            new Tools(operator.cluster.operatorOptions()),
+                            new SecureRandom().nextLong())
                     .run(renews);
         } catch (BackupException | Failure e) {
             throw new IllegalStateException("the repairs are not finished, so run `vatline abandon` again: "

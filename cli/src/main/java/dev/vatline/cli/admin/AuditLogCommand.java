@@ -18,7 +18,6 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "audit-log",
         description = "Show who has changed the cluster, when and how, oldest first.",
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {"0:The list is complete.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
 public final class AuditLogCommand extends Diagnosis<AuditLog> {
     @Option(

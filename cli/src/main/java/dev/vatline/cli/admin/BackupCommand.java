@@ -1,12 +1,10 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.StoppedCopy;
 import dev.vatline.node.diagnosis.Words;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -45,46 +43,43 @@ public final class BackupCommand implements Callable<Integer> {
     private @Nullable Integer stoppedKernel;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
+
+    private final Meter meter = new Meter(1);
 
     @Override
-    public Integer call() throws IOException {
-        if (stoppedKernel != null) {
-            return copyStopped(stoppedKernel);
-        }
-        Meter meter = new Meter();
-        Manifest manifest;
-        try (Operator operator = new Operator(cluster)) {
-            manifest = Backup.take(
-                    operator.client(),
-                    CompletableFuture::join,
-                    folder,
-                    new SecureRandom().nextLong(),
-                    Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                    (done, kernels, bytes) -> meter.show(() ->
-                            "Copying: %s so far, %d of %d kernels done".formatted(Words.size(bytes), done, kernels)));
-        }
-        BackupSummary summary = BackupSummary.of(manifest);
-        System.out.println(json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".");
+    public Integer call() {
+        long random = new SecureRandom().nextLong();
+        Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        System.out.println(
+                stoppedKernel == null
+                        ? describe(Backup.take(
+                                operator.client(), CompletableFuture::join, folder, random, now, this::show))
+                        : describe(
+                                stoppedKernel,
+                                StoppedCopy.take(
+                                        operator.client(),
+                                        CompletableFuture::join,
+                                        stoppedKernel,
+                                        folder,
+                                        random,
+                                        now)));
         return 0;
     }
 
-    private int copyStopped(int kernel) throws IOException {
-        Manifest manifest;
-        try (Operator operator = new Operator(cluster)) {
-            manifest = StoppedCopy.take(
-                    operator.client(),
-                    CompletableFuture::join,
-                    kernel,
-                    folder,
-                    new SecureRandom().nextLong(),
-                    Instant.now().truncatedTo(ChronoUnit.SECONDS));
-        }
-        System.out.println(
-                json
-                        ? Json.line(new StoppedSummary(kernel, manifest.rows(), manifest.bytes()))
-                        : "Saved what is left of kernel %d in %s: %d rows, %s. Read it with `vatline export`."
-                                .formatted(kernel, folder, manifest.rows(), Words.size(manifest.bytes())));
-        return 0;
+    private void show(int done, int kernels, long bytes) {
+        meter.show(() -> "Copying: %s so far, %d of %d kernels done".formatted(Words.size(bytes), done, kernels));
+    }
+
+    private String describe(Manifest backup) {
+        BackupSummary summary = BackupSummary.of(backup);
+        return json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".";
+    }
+
+    private String describe(int kernel, Manifest copy) {
+        return json
+                ? Json.line(new StoppedSummary(kernel, copy.rows(), copy.bytes()))
+                : "Saved what is left of kernel %d in %s: %d rows, %s. Read it with `vatline export`."
+                        .formatted(kernel, folder, copy.rows(), Words.size(copy.bytes()));
     }
 }

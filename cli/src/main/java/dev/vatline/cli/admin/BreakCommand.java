@@ -3,7 +3,6 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -18,7 +17,6 @@ import picocli.CommandLine.Parameters;
             "promise is a call's result, that call may still run. A later answer or",
             "resolution is discarded for everyone."
         },
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {
             "0:It is broken, and that has been saved.",
             "1:No right to administer, or no answer: 'vatline why' shows if it broke.",
@@ -48,10 +46,5 @@ public final class BreakCommand extends Diagnosis<Breaker.Broken> {
                         ? "Any later resolution is discarded."
                         : "It was the result of " + broken.call()
                                 + ", which may have run or may still run. Its answer is discarded.");
-    }
-
-    @Override
-    int exitCode(Breaker.Broken broken) {
-        return ExitCode.OK;
     }
 }

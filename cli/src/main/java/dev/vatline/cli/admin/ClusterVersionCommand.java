@@ -3,7 +3,6 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.node.charter.Amendment;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,23 +29,21 @@ public final class ClusterVersionCommand implements Callable<Integer> {
     private NodesCommand.Change change = new NodesCommand.Change();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         if (wanted == null) {
-            try (Operator operator = new Operator(change.cluster)) {
-                AdminReply.Reports reports = operator.status();
-                System.out.printf(
-                        "The cluster is at version %d: %s.%n",
-                        reports.clusterVersion(),
-                        new UpgradeProgress(reports).notice().orElse("no node that answers has a later one"));
-            }
+            AdminReply.Reports reports = change.operator.status();
+            System.out.printf(
+                    "The cluster is at version %d: %s.%n",
+                    reports.clusterVersion(),
+                    new UpgradeProgress(reports).notice().orElse("no node that answers has a later one"));
             return 0;
         }
         int version = wanted;
         if (version < 1) {
             throw new IllegalArgumentException("a version is a positive number");
         }
-        return change.make(
-                new Amendment.Raise(version),
+        change.operator.amend(new Amendment.Raise(version));
+        return change.watch(
                 reports -> reports.clusterVersion() >= version && new UpgradeProgress(reports).isMigrated(),
                 "The cluster is at version " + version + ", and every kernel has been migrated.");
     }

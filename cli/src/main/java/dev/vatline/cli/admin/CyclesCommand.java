@@ -17,7 +17,6 @@ import picocli.CommandLine.Option;
             "It reads every reference in the cluster, at one consistent cut. The node that leads",
             "the map collects cycles by itself, if their search fits in an eighth of its heap."
         },
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {
             "0:There are none, or they have been collected.",
             "1:Not every kernel answered, or the token has no right to administer.",

@@ -1,16 +1,15 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.base.Names;
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Words;
-import java.io.IOException;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -19,7 +18,6 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A command that reads the kernels' rows, and prints what it found as text or as JSON. */
 abstract class Diagnosis<T> implements Callable<Integer> {
-    static final String EXIT_HEADING = "%nExit codes:%n";
     static final String FAILED = "1:The cluster cannot be reached, or the token has no right to administer.";
     static final String MISUSED = "2:The command line is wrong.";
     static final String INCOMPLETE_LIST = "3:Some kernels did not answer, so the list is incomplete.";
@@ -30,15 +28,13 @@ abstract class Diagnosis<T> implements Callable<Integer> {
     /** The exit code for a name that names nothing. */
     static final int NOT_FOUND = 4;
 
-    private static final long PROGRESS_NANOS = 2_000_000_000L;
-
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
-    private long saidNanos = System.nanoTime();
+    private final Meter meter = new Meter(2);
 
     /** Reads a promise's name from the command line. */
     static final class PromiseName implements ITypeConverter<Long> {
@@ -66,13 +62,15 @@ abstract class Diagnosis<T> implements Callable<Integer> {
 
     abstract void print(T result);
 
-    abstract int exitCode(T result);
+    int exitCode(T result) {
+        return ExitCode.OK;
+    }
 
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() {
         checkArguments();
-        try (Operator operator = new Operator(cluster)) {
-            Probe probe = operator.probe(this::progress);
+        try {
+            Probe probe = new Probe(operator.client(), CompletableFuture::join, this::progress);
             T result = gather(probe);
             if (json) {
                 System.out.println(Json.line(result));
@@ -115,12 +113,7 @@ abstract class Diagnosis<T> implements Callable<Integer> {
     }
 
     private void progress(long rows, int kernelsLeft) {
-        if (System.nanoTime() - saidNanos >= PROGRESS_NANOS) {
-            saidNanos = System.nanoTime();
-            System.err.println("Read " + Words.count(rows, "row") + " so far"
-                    + (kernelsLeft == 0
-                            ? "."
-                            : ", with more to come from " + Words.count(kernelsLeft, "kernel") + "."));
-        }
+        String rest = kernelsLeft == 0 ? "." : ", with more to come from " + Words.count(kernelsLeft, "kernel") + ".";
+        meter.show(() -> "Read " + Words.count(rows, "row") + " so far" + rest);
     }
 }

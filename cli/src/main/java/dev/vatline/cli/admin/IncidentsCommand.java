@@ -1,13 +1,11 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Words;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +37,7 @@ abstract class IncidentsCommand implements Callable<Integer> {
     private final String listName;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Option(names = "--retry", paramLabel = "ID|all", split = ",", description = "Deliver these again, in order.")
     private List<String> retries = new ArrayList<>();
@@ -75,7 +73,7 @@ abstract class IncidentsCommand implements Callable<Integer> {
     abstract void print(List<Incident> incidents);
 
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() {
         Order retry = new Order(Decide.Action.RETRY, "retried", retries, "");
         Order ending = ending();
         boolean hasOrders = !retries.isEmpty() || !ending.ids.isEmpty();
@@ -83,28 +81,25 @@ abstract class IncidentsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("'all' cannot be combined with another change: run them one by one");
         }
         long named = (long) retry.names().length + ending.names().length;
-        try (Operator operator = new Operator(cluster)) {
-            Incidents incidents = new Incidents(operator.probe((_, _) -> {}), space, vat, type);
-            long retried = carryOut(retry, incidents);
-            long ended = carryOut(ending, incidents);
-            if (json) {
-                printJson(incidents, Map.of(retry.past, retried), Map.of(ending.past, ended));
-            } else if (hasOrders) {
-                System.out.printf("Retried %d, and %s %d.%n", retried, ending.past, ended);
-            } else {
-                printList(incidents.list(limit));
-            }
-            List<Integer> silent = incidents.probe().silentKernels();
-            if (!silent.isEmpty()) {
-                System.err.println("vatline: this is incomplete, since these kernels did not answer: " + silent);
-            }
-            long missed = named - retried - ended;
-            if (missed > 0) {
-                System.err.println(
-                        "vatline: " + Words.count(missed, "id") + " named nothing that this could be done to");
-            }
-            return silent.isEmpty() && missed <= 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        Incidents incidents = new Incidents(operator.probe(), space, vat, type);
+        long retried = carryOut(retry, incidents);
+        long ended = carryOut(ending, incidents);
+        if (json) {
+            printJson(incidents, Map.of(retry.past, retried), Map.of(ending.past, ended));
+        } else if (hasOrders) {
+            System.out.printf("Retried %d, and %s %d.%n", retried, ending.past, ended);
+        } else {
+            printList(incidents.list(limit));
         }
+        List<Integer> silent = incidents.probe().silentKernels();
+        if (!silent.isEmpty()) {
+            System.err.println("vatline: this is incomplete, since these kernels did not answer: " + silent);
+        }
+        long missed = named - retried - ended;
+        if (missed > 0) {
+            System.err.println("vatline: " + Words.count(missed, "id") + " named nothing that this could be done to");
+        }
+        return silent.isEmpty() && missed <= 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private static long carryOut(Order order, Incidents incidents) {

@@ -2,7 +2,6 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cluster.Inspector;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -34,7 +33,7 @@ public final class InitCommand implements Callable<Integer> {
     private final Set<String> said = new HashSet<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         try (var inspector = new Inspector(cluster.operatorOptions())) {
             boolean isNew = inspector.found(Duration.ofSeconds(waitSeconds), this::say);
             System.out.println(

@@ -6,7 +6,6 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.Words;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -16,7 +15,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "inspect",
         description = "Show a vat's objects and their state, its c-list, continuations, timers and mail.",
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {"0:It was found.", Diagnosis.FAILED, Diagnosis.MISUSED, "4:There is no such vat or object."})
 public final class InspectCommand extends Diagnosis<VatContents> {
     /** Reads a name of any kind. */
@@ -109,11 +107,6 @@ public final class InspectCommand extends Diagnosis<VatContents> {
                         Words.size(message.sizeBytes()),
                         message.description()));
         section("Mail", contents.messages(), () -> System.out.print(mail));
-    }
-
-    @Override
-    int exitCode(VatContents contents) {
-        return ExitCode.OK;
     }
 
     private static void print(VatContents.SavedObject object) {

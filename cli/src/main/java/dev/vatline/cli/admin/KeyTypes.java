@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.node.diagnosis.TableKeys;
 import dev.vatline.runtime.program.Schema;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Learns the types of deployed programs' keys from a backup, since a key's bytes do not always tell a number from text. */
@@ -40,19 +38,4 @@ final class KeyTypes implements CutReader.Listener {
             schemas.put((String) program, (Schema) schema);
         }
     }
-
-    @Override
-    public void vat(long vat, String name, String program, int kernel) {}
-
-    @Override
-    public void object(long vat, long object, Value state) {}
-
-    @Override
-    public void row(long vat, long object, byte[] key, Value value) {}
-
-    @Override
-    public void step(long vat, long object, Value message, OptionalLong deadlineMillis) {}
-
-    @Override
-    public void call(CutReader.Stage stage, Call call) {}
 }

@@ -1,12 +1,10 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.telemetry.TraceId;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -20,7 +18,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "logs",
         description = "Show what vats have logged lately, and the stacks of their failures.",
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {
             "0:Every node answered.",
             Diagnosis.FAILED,
@@ -48,22 +45,20 @@ public final class LogsCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         LogFilter filter = new LogFilter(vat, traceId(), onlyErrors ? Level.ERROR : Level.INFO, limit);
-        try (Operator operator = new Operator(cluster)) {
-            AdminReply.Logs logs = operator.ask(new AdminRequest.ReadLogs(filter), AdminReply.Logs.class);
-            logs.lines().forEach(line -> System.out.println(json ? Json.line(line) : line.toString()));
-            if (logs.lines().isEmpty()) {
-                System.err.println("No such lines are kept.");
-            }
-            if (logs.silentNodes() > 0) {
-                System.err.println("vatline: lines may be missing. Nodes that did not answer: " + logs.silentNodes());
-            }
-            return logs.silentNodes() > 0 ? Diagnosis.ATTENTION : ExitCode.OK;
+        AdminReply.Logs logs = operator.ask(new AdminRequest.ReadLogs(filter), AdminReply.Logs.class);
+        logs.lines().forEach(line -> System.out.println(json ? Json.line(line) : line.toString()));
+        if (logs.lines().isEmpty()) {
+            System.err.println("No such lines are kept.");
         }
+        if (logs.silentNodes() > 0) {
+            System.err.println("vatline: lines may be missing. Nodes that did not answer: " + logs.silentNodes());
+        }
+        return logs.silentNodes() > 0 ? Diagnosis.ATTENTION : ExitCode.OK;
     }
 
     private String traceId() {

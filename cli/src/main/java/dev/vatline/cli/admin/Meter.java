@@ -6,12 +6,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** Shows long work on standard error, at most once a second. */
+/** Shows long work on standard error, now and then. */
 final class Meter {
+    private final int periodSeconds;
     private long shownNanos = System.nanoTime();
 
+    Meter(int periodSeconds) {
+        this.periodSeconds = periodSeconds;
+    }
+
     void show(Supplier<String> line) {
-        if (System.nanoTime() - shownNanos >= TimeUnit.SECONDS.toNanos(1)) {
+        if (System.nanoTime() - shownNanos >= TimeUnit.SECONDS.toNanos(periodSeconds)) {
             shownNanos = System.nanoTime();
             System.err.println(line.get());
         }

@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
@@ -10,7 +9,6 @@ import dev.vatline.node.diagnosis.SurplusKernels;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,7 +25,7 @@ public final class NodesCommand {
     /** What each of these commands takes. */
     static final class Change {
         @Mixin
-        ClusterOptions cluster = new ClusterOptions();
+        Operator operator = new Operator();
 
         @Option(
                 names = "--wait",
@@ -35,22 +33,10 @@ public final class NodesCommand {
                 description = "How long to watch the change. The cluster finishes it either way.")
         private long waitSeconds = 600;
 
-        int make(Amendment amendment, Predicate<AdminReply.Reports> isDone, String done)
-                throws IOException, InterruptedException {
-            return make(List.of(amendment), isDone, done);
-        }
-
-        int make(List<Amendment> amendments, Predicate<AdminReply.Reports> isDone, String done)
-                throws IOException, InterruptedException {
-            try (Operator operator = new Operator(cluster)) {
-                for (Amendment amendment : amendments) {
-                    checkNewcomer(operator, amendment);
-                    operator.amend(amendment);
-                }
-                if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
-                    System.out.println(done);
-                    return 0;
-                }
+        int watch(Predicate<AdminReply.Reports> isDone, String done) throws InterruptedException {
+            if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
+                System.out.println(done);
+                return 0;
             }
             System.out.println("The change is saved, and under way. `vatline status` shows how far it has got.");
             return waitSeconds > 0 ? STILL_UNDER_WAY : 0;
@@ -65,11 +51,10 @@ public final class NodesCommand {
             @Parameters(paramLabel = "REGION", description = "An existing region, or a new one.") String region,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
             @Mixin Change change)
-            throws IOException, InterruptedException {
-        return change.make(
-                new Amendment.Add(name, region, Address.parse(address)),
-                reports -> hasJoined(name, reports),
-                name + " has joined.");
+            throws InterruptedException {
+        checkNewcomer(change.operator, name, region, Address.parse(address));
+        change.operator.amend(new Amendment.Add(name, region, Address.parse(address)));
+        return change.watch(reports -> hasJoined(name, reports), name + " has joined.");
     }
 
     @Command(
@@ -86,17 +71,15 @@ public final class NodesCommand {
                             description = "Retire no kernel, as when another node is about to be added.")
                     boolean keepsKernels,
             @Mixin Change change)
-            throws IOException, InterruptedException {
-        List<Integer> surplus;
-        try (Operator operator = new Operator(change.cluster)) {
-            Charter charter = operator.charter();
-            surplus = keepsKernels
-                    ? List.of()
-                    : SurplusKernels.without(name, charter, () -> operator.probe((_, _) -> {}));
+            throws InterruptedException {
+        Charter charter = change.operator.charter();
+        List<Integer> surplus =
+                keepsKernels ? List.of() : SurplusKernels.without(name, charter, change.operator::probe);
+        change.operator.amend(new Amendment.Drain(name));
+        if (!surplus.isEmpty()) {
+            change.operator.amend(new Amendment.Retire(surplus, ""));
         }
-        Amendment drain = new Amendment.Drain(name);
-        return change.make(
-                surplus.isEmpty() ? List.of(drain) : List.of(drain, new Amendment.Retire(surplus, "")),
+        return change.watch(
                 reports -> reports.map().named(name) == null
                         && surplus.stream().noneMatch(new Health(reports)::isBeingRetired),
                 name + " has been drained and removed. It stops by itself.");
@@ -108,25 +91,18 @@ public final class NodesCommand {
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
             @Mixin Change change)
-            throws IOException, InterruptedException {
-        return change.make(
-                new Amendment.Replace(dead, name, Address.parse(address)),
+            throws InterruptedException {
+        ClusterMap.Member old = change.operator.status().map().named(dead);
+        if (old != null) {
+            checkNewcomer(change.operator, name, old.region(), Address.parse(address));
+        }
+        change.operator.amend(new Amendment.Replace(dead, name, Address.parse(address)));
+        return change.watch(
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
     }
 
     /** A name is never used twice, so a mistake is best found before it is saved. A node that starts later checks itself. */
-    private static void checkNewcomer(Operator operator, Amendment amendment) {
-        if (amendment instanceof Amendment.Add add) {
-            checkNewcomer(operator, add.name(), add.region(), add.address());
-        } else if (amendment instanceof Amendment.Replace replace) {
-            ClusterMap.Member dead = operator.status().map().named(replace.dead());
-            if (dead != null) {
-                checkNewcomer(operator, replace.name(), dead.region(), replace.address());
-            }
-        }
-    }
-
     private static void checkNewcomer(Operator operator, String name, String region, Address address) {
         FromNode.Outsider node = operator.client().outsiderAt(address).join().orElse(null);
         if (node != null && !node.equals(new FromNode.Outsider(name, region))) {

@@ -5,6 +5,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -13,59 +14,49 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 
-/** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
-final class Operator implements AutoCloseable {
+/** A mixin that is a command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
+final class Operator {
     private static final Duration POLL = Duration.ofMillis(500);
 
     /** While a node is dead, each new leader of the map takes nine seconds to learn who is alive. This allows for several. */
     private static final Duration CHECK_INS_PATIENCE = Duration.ofMinutes(1);
 
-    private static final String NO_ANSWER = "the cluster did not answer: ";
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
 
-    private final NettyLoop loop;
-    private final AdminClient client;
+    private @Nullable AdminClient client;
 
-    Operator(ClusterOptions cluster) throws IOException {
-        ClientOptions options = cluster.operatorOptions();
-        NettyNetwork network = new NettyNetwork(Tls.forClient(Objects.requireNonNull(options.authority())));
-        loop = NettyLoop.start("vatline-operator");
-        client = new AdminClient(loop, network, options.addresses(), options.token());
+    /** It is made at its first use, so a command's own checks come first. Its loop ends with the process. */
+    AdminClient client() {
+        if (client == null) {
+            ClientOptions options = cluster.operatorOptions();
+            NettyNetwork network = new NettyNetwork(Tls.forClient(Objects.requireNonNull(options.authority())));
+            client =
+                    new AdminClient(NettyLoop.start("vatline-operator"), network, options.addresses(), options.token());
+        }
+        return client;
     }
 
     <T extends AdminReply> T ask(AdminRequest request, Class<T> expected) {
-        return expect(client.ask(request).join(), expected);
+        return client().ask(request).join().expect(expected);
     }
 
-    private static <T extends AdminReply> T expect(AdminReply reply, Class<T> expected) {
-        return switch (reply) {
-            case AdminReply.Refused(String reason) -> throw new IllegalStateException(Labels.printable(reason));
-            case AdminReply.Unavailable(String reason) ->
-                throw new IllegalStateException(NO_ANSWER + Labels.printable(reason));
-            default -> expected.cast(reply);
-        };
-    }
-
-    Probe probe(Probe.Progress progress) {
-        return new Probe(client, CompletableFuture::join, progress);
-    }
-
-    AdminClient client() {
-        return client;
+    Probe probe() {
+        return new Probe(client(), CompletableFuture::join, (_, _) -> {});
     }
 
     void amend(Amendment amendment) {
         boolean needsCheckIns = amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace;
-        AdminRequest request = new AdminRequest.Amend(amendment);
-        expect(
-                (needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(),
-                AdminReply.Done.class);
+        Duration patience = needsCheckIns ? CHECK_INS_PATIENCE : Administration.USUAL_PATIENCE;
+        client().ask(new AdminRequest.Amend(amendment), patience).join().expect(AdminReply.Done.class);
     }
 
     /** As the keepers have it. Unlike a status, this waits for no silent node. */
@@ -86,12 +77,12 @@ final class Operator implements AutoCloseable {
         String said = "";
         boolean wasSilent = false;
         while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
-            AdminReply reply = client.ask(new AdminRequest.Status(), POLL).join();
+            AdminReply reply = client().ask(new AdminRequest.Status(), POLL).join();
             List<String> problems;
-            if (reply instanceof AdminReply.Unavailable(String reason)) {
-                problems = List.of(wasSilent ? said : NO_ANSWER + reason);
+            if (reply instanceof AdminReply.Unavailable silence) {
+                problems = List.of(wasSilent ? said : silence.describe());
             } else {
-                AdminReply.Reports reports = expect(reply, AdminReply.Reports.class);
+                AdminReply.Reports reports = reply.expect(AdminReply.Reports.class);
                 if (isDone.test(reports)) {
                     return reports;
                 }
@@ -108,10 +99,5 @@ final class Operator implements AutoCloseable {
             Thread.sleep(POLL);
         }
         return status();
-    }
-
-    @Override
-    public void close() {
-        loop.close();
     }
 }

@@ -1,10 +1,8 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -37,20 +35,18 @@ public final class OverrideCommand implements Callable<Integer> {
     private boolean acceptsRisk;
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         List<Integer> numbers = groups.stream().map(OverrideCommand::number).toList();
         if (!acceptsRisk) {
             throw new IllegalArgumentException("if the waiting replica's disk is old or empty, this loses saved calls."
                     + " Read `vatline override --help`, and then add --accept-risk");
         }
-        try (Operator operator = new Operator(cluster)) {
-            for (int group : numbers) {
-                operator.ask(new AdminRequest.OverrideGate(group), AdminReply.Done.class);
-                System.out.println("No longer waiting: " + Charter.show(group) + ".");
-            }
+        for (int group : numbers) {
+            operator.ask(new AdminRequest.OverrideGate(group), AdminReply.Done.class);
+            System.out.println("No longer waiting: " + Charter.show(group) + ".");
         }
         return 0;
     }

@@ -4,7 +4,6 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,19 +26,17 @@ public final class PlacementCommand implements Callable<Integer> {
     private NodesCommand.Change change = new NodesCommand.Change();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         if (wanted == null) {
-            try (Operator operator = new Operator(change.cluster)) {
-                System.out.println(describe(operator.charter().layout()));
-            }
+            System.out.println(describe(change.operator.charter().layout()));
             return 0;
         }
         Placement placement = Placement.CHOICES.stream()
                 .filter(choice -> choice.text().equalsIgnoreCase(wanted))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the placement must be region or spread"));
-        return change.make(
-                new Amendment.Place(placement),
+        change.operator.amend(new Amendment.Place(placement));
+        return change.watch(
                 reports -> reports.placement() == placement
                         && new Health(reports).misplaced() == 0
                         && reports.map().kernels().stream()

@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 @Command(
         name = "promises",
         description = "List the unresolved promises, oldest or largest first.",
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
 public final class PromisesCommand extends Diagnosis<Promises> {
     // Finds where most bytes are held. At 3,000,000 promises it took 16 s, against 41 s without. Off, since the oldest

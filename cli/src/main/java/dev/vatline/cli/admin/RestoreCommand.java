@@ -70,7 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
-    private final Meter meter = new Meter();
+    private final Meter meter = new Meter(1);
 
     @Override
     public Integer call() throws IOException {

@@ -7,7 +7,6 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -53,18 +52,15 @@ public final class RetireCommand implements Callable<Integer> {
     private NodesCommand.Change change = new NodesCommand.Change();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        List<Integer> kernels;
-        try (Operator operator = new Operator(change.cluster)) {
-            kernels = choose(operator.charter().map());
-        }
+    public Integer call() throws InterruptedException {
+        List<Integer> kernels = choose(change.operator.charter().map());
         String named = Words.count(kernels.size(), "kernel") + ": " + kernels + ".";
-        return cancels
-                ? change.make(new Amendment.Keep(kernels), _ -> true, "Keeping " + named)
-                : change.make(
-                        new Amendment.Retire(kernels, Objects.requireNonNullElse(into, "")),
-                        reports -> areRetired(kernels, reports),
-                        "Retired " + named);
+        change.operator.amend(
+                cancels
+                        ? new Amendment.Keep(kernels)
+                        : new Amendment.Retire(kernels, Objects.requireNonNullElse(into, "")));
+        return change.watch(
+                reports -> cancels || areRetired(kernels, reports), (cancels ? "Keeping " : "Retired ") + named);
     }
 
     private static boolean areRetired(List<Integer> kernels, AdminReply.Reports reports) {
@@ -75,12 +71,7 @@ public final class RetireCommand implements Callable<Integer> {
     private List<Integer> choose(ClusterMap map) {
         String region = choice.region;
         if (region == null) {
-            if (choice.kernels.stream()
-                    .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
-                throw new IllegalArgumentException(
-                        "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
-            }
-            return choice.kernels.stream().distinct().sorted().toList();
+            return AbandonCommand.existing(choice.kernels, map);
         }
         if (!map.regions().contains(region)) {
             throw new IllegalArgumentException("there is no kernel in %s: the cluster has some in %s"

@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
@@ -13,7 +12,6 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +28,6 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = "Show the nodes, each kernel's leader and tables, and all that is wrong.",
-        exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:Nothing is wrong, and any one node may be stopped.",
             "1:A kernel has no leader, or the cluster cannot be reached.",
@@ -38,7 +35,6 @@ import picocli.CommandLine.Option;
             "3:Every kernel is serving, but something needs attention or is still under way."
         })
 public final class StatusCommand implements Callable<Integer> {
-    private static final int DEGRADED = 3;
     private static final int MOST_ROWS = 40;
 
     record NodeRow(
@@ -70,7 +66,7 @@ public final class StatusCommand implements Callable<Integer> {
             List<KernelRow> kernels) {}
 
     @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+    private Operator operator = new Operator();
 
     @Option(
             names = "--wait",
@@ -86,13 +82,11 @@ public final class StatusCommand implements Callable<Integer> {
     private boolean json;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         Status status;
-        try (Operator operator = new Operator(cluster)) {
-            status = digest(
-                    operator,
-                    operator.await(
-                            reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
+        try {
+            status = digest(operator.await(
+                    reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
         } catch (IllegalStateException failure) {
             return Diagnosis.refuse(failure, json, ExitCode.SOFTWARE);
         }
@@ -103,10 +97,10 @@ public final class StatusCommand implements Callable<Integer> {
         }
         // A script that waits is about to stop a node, and a program's fault is no reason not to.
         boolean needsAttention = !status.problems.isEmpty() || (waitSeconds == 0 && !status.waitingWork.isEmpty());
-        return !status.serving ? 1 : needsAttention ? DEGRADED : 0;
+        return !status.serving ? 1 : needsAttention ? Diagnosis.ATTENTION : 0;
     }
 
-    private static Status digest(Operator operator, AdminReply.Reports reports) {
+    private Status digest(AdminReply.Reports reports) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
         return new Status(
@@ -115,7 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
                 reports.clusterVersion(),
                 health.isServing(),
                 health.problems(),
-                Incidents.waitingWork(health, () -> operator.probe((_, _) -> {})),
+                Incidents.waitingWork(health, operator::probe),
                 health.notices(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)

@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
@@ -9,7 +8,6 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.runtime.Grant;
 import java.io.IOException;
@@ -69,23 +67,16 @@ public final class TokenCommand {
                                     "Share sessions with this holder's other tokens, to replace one without a gap.")
                     @Nullable
                     String holder,
-            @Mixin ClusterOptions cluster)
+            @Mixin Operator operator)
             throws IOException {
         if (names == null && !administer) {
             throw new IllegalArgumentException("this token could do nothing: give --names, or --administer");
         }
         Grant grant =
                 new Grant(holder == null ? name : holder, administer, names == null ? List.of("*") : patterns(names));
-        try (Operator operator = new Operator(cluster)) {
-            Token token = new Token(name, writeSecret(file), grant);
-            issue(
-                    token,
-                    file,
-                    operator::amend,
-                    () -> operator.client()
-                            .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
-                            .join());
-        }
+        // A cluster that cannot be named must leave no secret behind.
+        var _ = operator.client();
+        issue(new Token(name, writeSecret(file), grant), file, operator::amend, () -> readMap(operator));
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
     }
 
@@ -102,16 +93,13 @@ public final class TokenCommand {
                             description = "More vats that they may look up.")
                     @Nullable
                     List<String> names,
-            @Mixin ClusterOptions cluster)
-            throws IOException {
+            @Mixin Operator operator) {
         Grant more = new Grant(holder, false, names == null ? List.of() : patterns(names));
-        try (Operator operator = new Operator(cluster)) {
-            operator.amend(new Amendment.Widen(more));
-            charter(operator).tokens().stream()
-                    .filter(token -> token.isOf(holder))
-                    .forEach(token -> System.out.println("The token " + token.name() + " now has the "
-                            + token.grant().describe() + "."));
-        }
+        operator.amend(new Amendment.Widen(more));
+        operator.charter().tokens().stream()
+                .filter(token -> token.isOf(holder))
+                .forEach(token -> System.out.println("The token " + token.name() + " now has the "
+                        + token.grant().describe() + "."));
     }
 
     private static List<String> patterns(List<String> names) {
@@ -126,19 +114,13 @@ public final class TokenCommand {
 
     @Command(name = "list", description = "List the tokens and their rights. Exits with 1 if the list may be old.")
     void list(
-            @Option(names = "--json", description = "Print one JSON object.") boolean json,
-            @Mixin ClusterOptions cluster)
-            throws IOException {
-        try (Operator operator = new Operator(cluster)) {
-            print(
-                    operator.client()
-                            .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
-                            .join(),
-                    () -> operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class)
-                            .tokens(),
-                    json,
-                    System.out::print);
-        }
+            @Option(names = "--json", description = "Print one JSON object.") boolean json, @Mixin Operator operator) {
+        print(
+                readMap(operator),
+                () -> operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class)
+                        .tokens(),
+                json,
+                System.out::print);
     }
 
     /** If the map did not answer, this prints one node's copy, and then throws. */
@@ -171,32 +153,29 @@ public final class TokenCommand {
     @Command(
             name = "revoke",
             description = "Revoke a token, and close its connections. Exits with 1 if a node has not confirmed that.")
-    void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
-            throws IOException, InterruptedException {
-        String ownDigest = Tokens.digest(cluster.operatorOptions().token());
-        List<String> unaware;
+    void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin Operator operator) throws InterruptedException {
+        String ownDigest = Tokens.digest(operator.cluster.operatorOptions().token());
         String risk = "";
-        try (Operator operator = new Operator(cluster)) {
-            Token token = charter(operator).tokens().stream()
-                    .filter(known -> known.name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new IllegalArgumentException("there is no token named " + name));
-            if (token.digest().equals(ownDigest)) {
-                throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
-                        + " that can administer, which also shows that the other works");
-            }
-            try {
-                operator.amend(new Amendment.Revoke(name));
-            } catch (IllegalStateException unconfirmed) {
-                if (charter(operator).tokens().contains(token)) {
-                    throw unconfirmed;
-                }
-                risk = ". If the nodes that know are lost first, the revocation is lost with them";
-            }
-            long version = charter(operator).version();
-            unaware = operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
-                    .nodesBehind(version);
+        Token token = operator.charter().tokens().stream()
+                .filter(known -> known.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no token named " + name));
+        if (token.digest().equals(ownDigest)) {
+            throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
+                    + " that can administer, which also shows that the other works");
         }
+        try {
+            operator.amend(new Amendment.Revoke(name));
+        } catch (IllegalStateException unconfirmed) {
+            if (operator.charter().tokens().contains(token)) {
+                throw unconfirmed;
+            }
+            risk = ". If the nodes that know are lost first, the revocation is lost with them";
+        }
+        long version = operator.charter().version();
+        List<String> unaware = operator.await(
+                        reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
+                .nodesBehind(version);
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
@@ -221,9 +200,10 @@ public final class TokenCommand {
         }
     }
 
-    private static Charter charter(Operator operator) {
-        return operator.ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
-                .charter();
+    private static AdminReply readMap(Operator operator) {
+        return operator.client()
+                .ask(new AdminRequest.ReadCharter(), AdminClient.ELECTION_PATIENCE)
+                .join();
     }
 
     /** The line for a configuration file. */

@@ -14,9 +14,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** {@code vatline vats}, with no subcommand. */
-@Command(
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
-        exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
+@Command(exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
 public class VatSizesCommand extends Diagnosis<VatSizes> {
     @Option(
             names = "--prefix",

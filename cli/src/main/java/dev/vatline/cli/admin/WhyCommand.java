@@ -32,7 +32,6 @@ import picocli.CommandLine.Spec;
             "of 'vatline promises' and 'vatline inspect'. A table has its field's name, and a",
             "key has a word for each of its parts."
         },
-        exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {
             "0:The promise or row was found, waiting or settled.",
             Diagnosis.FAILED,

@@ -3,7 +3,6 @@ package dev.vatline.cli.bench;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.cli.SyncDelay;
 import dev.vatline.cli.Usage;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +36,10 @@ abstract class Benchmark implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init") // Set by picocli.
     private CommandSpec spec;
 
-    abstract Figures measure() throws IOException;
+    abstract Figures measure();
 
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() {
         javaOptions = syncDelay.addTo(javaOptions, spec);
         Figures figures = measure();
         figures.wrong().forEach(problem -> tell("WRONG: " + problem));

@@ -4,7 +4,6 @@ import dev.vatline.bench.chain.ChainBench;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cluster.ClusterPlan;
-import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,7 +90,7 @@ final class ChainCommand extends Benchmark {
     private ClusterOptions cluster = new ClusterOptions();
 
     @Override
-    Figures measure() throws IOException {
+    Figures measure() {
         requireWithin("--seconds", seconds, 1, 86_400);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
         requireWithin("--vats-per-node", vatsPerNode, 1, 10_000);

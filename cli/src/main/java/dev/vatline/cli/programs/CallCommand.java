@@ -24,7 +24,6 @@ import picocli.CommandLine.Parameters;
             "The word 'then' calls the result, in the same trip:",
             "  vatline call bank open ann then deposit 500"
         },
-        exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:The call returned.",
             "1:It failed or timed out, an argument is malformed, or the cluster cannot be reached.",

@@ -5,7 +5,6 @@ import dev.vatline.api.Promise;
 import dev.vatline.cli.admin.MoveWatch;
 import dev.vatline.client.Client;
 import dev.vatline.values.directory.Move;
-import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class MoveCommand extends Connected {
     private boolean force;
 
     @Override
-    void run(Client client) throws IOException {
+    void run(Client client) {
         Optional<Directory.Entry> before = await(client, client.list(name, "", 1)).stream()
                 .filter(vat -> vat.name().equals(name))
                 .findFirst();

@@ -44,16 +44,16 @@ public final class CutReader {
 
     /** Hears of each vat before its contents, and of each object before its rows. */
     public interface Listener {
-        void vat(long vat, String name, String program, int kernel);
+        default void vat(long vat, String name, String program, int kernel) {}
 
-        void object(long vat, long object, Value state);
+        default void object(long vat, long object, Value state) {}
 
         /** The key starts with the table's name. */
-        void row(long vat, long object, byte[] key, Value value);
+        default void row(long vat, long object, byte[] key, Value value) {}
 
-        void step(long vat, long object, Value message, OptionalLong deadlineMillis);
+        default void step(long vat, long object, Value message, OptionalLong deadlineMillis) {}
 
-        void call(Stage stage, Call call);
+        default void call(Stage stage, Call call) {}
 
         /** A row of a kernel's host, which is read only if it is asked for. */
         default void hostRow(byte[] key, Supplier<Value> value) {}
