@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.Io;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;
@@ -135,7 +136,7 @@ record ClusterFiles(Path folder) {
     /** Sets up a node that joins later, with a copy of a founder's configuration. */
     void addNode(Party node, Address address, String founder) {
         Authority.open(folder).issue(node.name(), List.of("localhost", Ports.HOST), node(node.name()), Instant.now());
-        try {
+        Io.run(folder, "write in", () -> {
             reserve(address);
             reserveWebPort(node.name());
             String copy = Files.readString(config(founder))
@@ -148,9 +149,7 @@ record ClusterFiles(Path folder) {
                             webAddress(founder).toString(),
                             webAddress(node.name()).toString());
             Files.writeString(config(node.name()), copy);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot write in " + folder + ": " + failure, failure);
-        }
+        });
         ConditionsFile old = ConditionsFile.read(conditions());
         Map<Address, Party> nodes = new LinkedHashMap<>(old.nodes());
         nodes.put(address, node);
@@ -239,10 +238,9 @@ record ClusterFiles(Path folder) {
     }
 
     private String read(String name) {
-        try {
-            return Files.readString(folder.resolve(name)).strip();
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot read " + folder.resolve(name) + ": " + failure, failure);
-        }
+        return Io.call(
+                folder.resolve(name),
+                "read",
+                () -> Files.readString(folder.resolve(name)).strip());
     }
 }

@@ -1,13 +1,12 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.Io;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitResult;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,42 +27,29 @@ public final class Folders {
 
     /** Follows no links. It is not an error if the folder is absent. */
     public static void delete(Path folder) {
-        try {
-            Files.walkFileTree(folder, new SimpleFileVisitor<>() {
-                @Override
-                public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                    Files.deleteIfExists(file);
-                    return FileVisitResult.CONTINUE;
-                }
+        Io.run(folder, "delete", () -> deleteTree(folder));
+    }
 
-                @Override
-                public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-                    if (failure instanceof NoSuchFileException) {
-                        return FileVisitResult.CONTINUE;
-                    }
-                    throw failure;
+    private static void deleteTree(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+                for (Path child : children) {
+                    deleteTree(child);
                 }
-
-                @Override
-                public FileVisitResult postVisitDirectory(Path emptied, IOException failure) throws IOException {
-                    Files.deleteIfExists(emptied);
-                    return FileVisitResult.CONTINUE;
-                }
-            });
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot delete " + folder + ": " + failure, failure);
+            } catch (NoSuchFileException _) {
+                // Another process is deleting it too.
+            }
         }
+        Files.deleteIfExists(path);
     }
 
     /** The folder must not change meanwhile. */
     public static void copy(Path from, Path to) {
-        try {
+        Io.run(from, "copy", () -> {
             for (Path path : walk(from)) {
                 Files.copy(path, to.resolve(from.relativize(path)));
             }
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot copy " + from + ": " + failure, failure);
-        }
+        });
     }
 
     /** The folder and everything in it, each folder before what it holds. */

@@ -48,7 +48,7 @@ public final class Inspector implements AutoCloseable {
     public Health health() {
         return switch (ask(new AdminRequest.Status())) {
             case AdminReply.Reports reports -> new Health(reports);
-            case AdminReply other -> throw new IllegalStateException(reason(other));
+            case AdminReply other -> throw new IllegalStateException(other.reason());
         };
     }
 
@@ -72,7 +72,7 @@ public final class Inspector implements AutoCloseable {
             AdminReply reply = ask(new AdminRequest.Status());
             List<String> complaints = reply instanceof AdminReply.Reports reports
                     ? judge.apply(new Health(reports))
-                    : List.of(reason(reply));
+                    : List.of(reply.reason());
             if (complaints.isEmpty() || System.nanoTime() - startNanos >= limit.toNanos()) {
                 return complaints;
             }
@@ -102,7 +102,7 @@ public final class Inspector implements AutoCloseable {
                 throw new IllegalStateException(Labels.printable(reason));
             }
             String trouble = Labels.printable(
-                    health == null ? reason(state) : health.problems().getFirst());
+                    health == null ? state.reason() : health.problems().getFirst());
             if (System.nanoTime() - startNanos >= limit.toNanos()) {
                 throw new IllegalStateException("after %d s: %s".formatted(limit.toSeconds(), trouble));
             }
@@ -123,10 +123,7 @@ public final class Inspector implements AutoCloseable {
 
     /** Throws if the cluster does not make the change. */
     void amend(Amendment amendment) {
-        AdminReply reply = admin.ask(new AdminRequest.Amend(amendment)).join();
-        if (!(reply instanceof AdminReply.Done)) {
-            throw new IllegalStateException(reason(reply));
-        }
+        admin.ask(new AdminRequest.Amend(amendment)).join().expect(AdminReply.Done.class);
     }
 
     /** Forgets every failure that nobody observed, as an operator would who expects them. */
@@ -149,13 +146,5 @@ public final class Inspector implements AutoCloseable {
         return admin.ask(request, patience)
                 .completeOnTimeout(new AdminReply.Unavailable("no node answers"), 1, TimeUnit.MINUTES)
                 .join();
-    }
-
-    private static String reason(AdminReply reply) {
-        return switch (reply) {
-            case AdminReply.Refused(String reason) -> reason;
-            case AdminReply.Unavailable(String reason) -> reason;
-            default -> "an unexpected reply";
-        };
     }
 }

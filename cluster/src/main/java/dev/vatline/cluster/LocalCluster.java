@@ -7,12 +7,12 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.Io;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,11 +91,11 @@ public final class LocalCluster implements AutoCloseable {
                     folder + " holds a cluster of " + files.shape().describe());
         }
         plan.check();
-        try {
-            files.configure(plan, ConditionsFile.read(files.conditions()).nodes());
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot write in " + folder + ": " + failure, failure);
-        }
+        Io.run(
+                folder,
+                "write in",
+                () -> files.configure(
+                        plan, ConditionsFile.read(files.conditions()).nodes()));
         return open(folder);
     }
 
@@ -214,11 +214,7 @@ public final class LocalCluster implements AutoCloseable {
         Duration limit = START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size()));
         if (Files.exists(files.unfounded())) {
             inspector().found(limit, _ -> nodes.forEach(LocalNode::requireRunning));
-            try {
-                Files.delete(files.unfounded());
-            } catch (IOException failure) {
-                throw new UncheckedIOException("cannot write in " + files.folder() + ": " + failure, failure);
-            }
+            Io.run(files.folder(), "write in", () -> Files.delete(files.unfounded()));
         }
         awaitHealthy(limit);
     }
@@ -334,8 +330,7 @@ public final class LocalCluster implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the cluster has been stopped");
         }
-        long rank =
-                1 + nodes.stream().filter(node -> node.region().equals(region)).count();
+        int rank = 1 + nodesIn(region).size();
         Party party = new Party(region + "-" + rank, region);
         files.addNode(party, address, nodes.getFirst().name());
         nodes = Stream.concat(nodes.stream(), Stream.of(new LocalNode(files, party, address, temporary)))
@@ -370,11 +365,9 @@ public final class LocalCluster implements AutoCloseable {
 
     private static LocalCluster found(
             ClusterFiles files, ClusterPlan plan, Map<Address, Party> places, boolean temporary) {
-        try {
+        return Io.call(files.folder(), "write in", () -> {
             files.found(plan, places);
             return new LocalCluster(files, temporary);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot write in " + files.folder() + ": " + failure, failure);
-        }
+        });
     }
 }

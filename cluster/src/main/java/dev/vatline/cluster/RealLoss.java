@@ -13,27 +13,25 @@ public final class RealLoss {
     /** Names the file from which the far link takes its conditions. */
     static final String CONDITIONS_VARIABLE = "VATLINE_FAR_LINK";
 
-    private static final List<String> IN_NEW_NAMESPACE = List.of("unshare", "--net", "--map-root-user");
-
     private RealLoss() {}
 
     /** Runs a command in a new namespace, with this process's input and output, and returns its exit code. */
     public static int run(List<String> command) throws IOException, InterruptedException {
         try {
-            Tools.run(inNewNamespace(List.of("true")).toArray(String[]::new));
+            Tools.run(inNewNamespace("true").toArray(String[]::new));
         } catch (RuntimeException refused) {
             throw new IllegalStateException(
                     "real loss needs Linux, and the right to make a network namespace: " + refused.getMessage(),
                     refused);
         }
-        List<String> whole = inNewNamespace(List.of(
+        List<String> whole = inNewNamespace(
                 NodeJvm.java(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:+UseSerialGC",
                 "-Xmn16m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                FarLink.class.getName()));
+                FarLink.class.getName());
         whole.addAll(command);
         Process process = new ProcessBuilder(whole).inheritIO().start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
@@ -52,9 +50,9 @@ public final class RealLoss {
         return Path.of(System.getenv(CONDITIONS_VARIABLE));
     }
 
-    private static List<String> inNewNamespace(List<String> command) {
-        List<String> whole = new ArrayList<>(IN_NEW_NAMESPACE);
-        whole.addAll(command);
+    private static List<String> inNewNamespace(String... command) {
+        List<String> whole = new ArrayList<>(List.of("unshare", "--net", "--map-root-user"));
+        whole.addAll(List.of(command));
         return whole;
     }
 }

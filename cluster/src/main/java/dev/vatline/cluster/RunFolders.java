@@ -1,7 +1,7 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.Io;
 import dev.vatline.platform.PrivateFiles;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
@@ -24,16 +24,14 @@ final class RunFolders {
 
     static Path create() {
         Path runs = Folders.state().resolve("runs");
-        try {
+        return Io.call(runs, "write in", () -> {
             PrivateFiles.createFolder(runs);
             try (Stream<Path> folders = Files.list(runs)) {
                 folders.filter(RunFolders::isAbandoned).forEach(Folders::delete);
             }
             return Files.createTempDirectory(
                     runs, "of-" + ProcessHandle.current().pid() + "-");
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot write in " + runs + ": " + failure, failure);
-        }
+        });
     }
 
     static void dispose(Path folder, boolean keep) {
@@ -42,12 +40,10 @@ final class RunFolders {
             return;
         }
         Path kept = folder.resolveSibling("kept-" + folder.getFileName());
-        try {
+        Io.run(folder, "keep", () -> {
             Files.move(folder, kept);
             LOG.info("The cluster's logs and data are in {}", kept);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot keep " + folder + ": " + failure, failure);
-        }
+        });
     }
 
     /** Whatever is left is abandoned once this process has ended, and a later run deletes it. */

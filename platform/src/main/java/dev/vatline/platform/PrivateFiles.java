@@ -4,7 +4,6 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,14 +39,12 @@ public final class PrivateFiles {
 
     /** Refuses a file that every user can read or change. A group may share one. */
     public static void requirePrivate(Path file) {
-        try {
+        Io.run(file, "read", () -> {
             Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
             if (permissions.contains(OTHERS_READ) || permissions.contains(OTHERS_WRITE)) {
                 throw new IllegalArgumentException(
                         file + " holds a secret and is open to every user; run: chmod 600 " + file);
             }
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot read " + file + ": " + failure, failure);
-        }
+        });
     }
 }

@@ -164,7 +164,7 @@ public final class ClusterCommand {
     private static List<LocalNode> named(LocalCluster cluster, List<String> names) {
         return names.stream()
                 .flatMap(name -> cluster.regions().contains(name)
-                        ? cluster.nodes().stream().filter(node -> node.region().equals(name))
+                        ? cluster.nodesIn(name).stream()
                         : List.of(cluster.node(name)).stream())
                 .distinct()
                 .toList();

@@ -5,6 +5,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Probe.Waiter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -55,7 +56,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
         };
         try {
             return Snapshot.take(admin, waiter, random, Step.PREPARE_HOLDING, writers, folder::discard);
-        } catch (BackupException e) {
+        } catch (BackupException | UncheckedIOException e) {
             throw new BackupException("no backup was made: " + e.getMessage());
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.platform.Io;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,13 +73,11 @@ final class BackupFolder {
         FileChannel channel = open(file);
         write(file, channel, ByteBuffer.wrap(manifest.encode()));
         syncAndClose(file, channel);
-        try {
+        Io.run(path, "sync", () -> {
             for (Path folder : changedFolders) {
                 syncAndClose(folder, FileChannel.open(folder));
             }
-        } catch (IOException e) {
-            throw new BackupException("cannot sync " + path, e);
-        }
+        });
     }
 
     /** Deletes what was written. */
@@ -93,21 +92,15 @@ final class BackupFolder {
     }
 
     static void write(Path file, FileChannel channel, ByteBuffer bytes) {
-        try {
+        Io.run(file, "write", () -> {
             while (bytes.hasRemaining()) {
                 channel.write(bytes);
             }
-        } catch (IOException e) {
-            throw new BackupException("cannot write " + file, e);
-        }
+        });
     }
 
     static void sync(Path file, FileChannel channel) {
-        try {
-            channel.force(true);
-        } catch (IOException e) {
-            throw new BackupException("cannot sync " + file, e);
-        }
+        Io.run(file, "sync", () -> channel.force(true));
     }
 
     static void syncAndClose(Path file, FileChannel channel) {
@@ -119,15 +112,13 @@ final class BackupFolder {
     }
 
     private FileChannel open(Path file) {
-        try {
+        return Io.call(file, "create", () -> {
             FileChannel channel = FileChannel.open(
                     file,
                     Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             files.put(file, channel);
             return channel;
-        } catch (IOException e) {
-            throw new BackupException("cannot create " + file, e);
-        }
+        });
     }
 }

@@ -9,6 +9,7 @@ import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,7 +62,7 @@ final class Snapshot {
             try {
                 return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE), preparation)
                         .take(reports, readers);
-            } catch (BackupException e) {
+            } catch (BackupException | UncheckedIOException e) {
                 undo.run();
                 AdminReply.Reports earlier = reports;
                 reports = status(admin, waiter);

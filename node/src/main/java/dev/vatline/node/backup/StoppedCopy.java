@@ -5,6 +5,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Probe.Waiter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -34,7 +35,7 @@ public final class StoppedCopy {
             Charter charter = Snapshot.charter(admin, waiter);
             Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports)));
             return copy(source, waiter, new Backup(id, charter, folder, now, (_, _, _) -> {}));
-        } catch (BackupException e) {
+        } catch (BackupException | UncheckedIOException e) {
             folder.discard();
             throw new BackupException("no copy was made: " + e.getMessage());
         }

@@ -1,7 +1,9 @@
 package dev.vatline.platform.disk;
 
+import static dev.vatline.platform.Io.call;
+import static dev.vatline.platform.Io.run;
+
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,14 +25,6 @@ import java.util.stream.Stream;
 public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
     /** The JDK copies each transfer into a native buffer of its size, and the thread keeps that buffer. */
     private static final int TRANSFER_BYTES = 256 << 10;
-
-    private interface Call<T> {
-        T call() throws IOException;
-    }
-
-    private interface Action {
-        void run() throws IOException;
-    }
 
     public RealDisk(Path path) {
         this(path, () -> 0);
@@ -122,26 +116,6 @@ public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
         while (endNanos - System.nanoTime() > 0) {
             LockSupport.parkNanos(endNanos - System.nanoTime());
         }
-    }
-
-    private static <T> T call(Path path, String verb, Call<T> call) {
-        try {
-            return call.call();
-        } catch (IOException e) {
-            throw failure(path, verb, e);
-        }
-    }
-
-    private static void run(Path path, String verb, Action action) {
-        try {
-            action.run();
-        } catch (IOException e) {
-            throw failure(path, verb, e);
-        }
-    }
-
-    private static UncheckedIOException failure(Path path, String verb, IOException cause) {
-        return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
     }
 
     private record RealFile(Path path, FileChannel channel, LongSupplier leastSyncNanos) implements File {

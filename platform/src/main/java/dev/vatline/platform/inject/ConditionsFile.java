@@ -1,8 +1,8 @@
 package dev.vatline.platform.inject;
 
 import dev.vatline.platform.Address;
+import dev.vatline.platform.Io;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,12 +33,10 @@ public record ConditionsFile(Map<Address, Party> nodes, Conditions conditions, b
     private static final String REAL_LOSS = "real-loss";
 
     public static ConditionsFile read(Path file) {
-        List<String> lines;
-        try {
-            lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot read the conditions in " + file + ": " + failure, failure);
-        }
+        List<String> lines = Io.call(
+                file,
+                "read the conditions in",
+                () -> Files.readString(file).replace("\uFEFF", "").lines().toList());
         if (lines.isEmpty() || !lines.getFirst().strip().equals(HEADER)) {
             throw new IllegalArgumentException(file + " does not start with \"" + HEADER + "\"");
         }
