@@ -12,7 +12,6 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
-import dev.vatline.wire.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -195,14 +194,7 @@ public final class Client implements Directory, AutoCloseable {
 
     /** Makes the block's calls, and all that they cause, part of the trace that a W3C {@code traceparent} names. */
     public <T extends @Nullable Object> T traced(String traceparent, Supplier<T> block) {
-        Caller caller = session.scope.caller();
-        Trace outer = caller.trace;
-        caller.trace = TraceParent.parse(traceparent);
-        try {
-            return block.get();
-        } finally {
-            caller.trace = outer;
-        }
+        return session.scope.traced(TraceParent.parse(traceparent), block);
     }
 
     /**

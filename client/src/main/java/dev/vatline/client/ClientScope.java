@@ -7,8 +7,10 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,24 @@ final class ClientScope implements Scope {
         } finally {
             callers.set(own);
         }
+    }
+
+    <T extends @Nullable Object> T traced(@Nullable Trace trace, Supplier<T> block) {
+        Caller caller = caller();
+        Trace outer = caller.trace;
+        caller.trace = trace;
+        try {
+            return block.get();
+        } finally {
+            caller.trace = outer;
+        }
+    }
+
+    /** Completes on the loop, once all that was submitted is saved. It fails if a request of the caller's was refused. */
+    CompletableFuture<Void> whenSaved(Caller caller) {
+        var barrier = new Work.Barrier(caller, new CompletableFuture<>());
+        Outcome.Failure closed = intake.submit(barrier);
+        return closed == null ? barrier.saved() : CompletableFuture.failedFuture(Outcomes.toFailure(closed));
     }
 
     Caller caller() {

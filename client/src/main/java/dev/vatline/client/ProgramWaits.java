@@ -4,7 +4,6 @@ import dev.vatline.api.Promise;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
-import dev.vatline.wire.Outcome;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -79,9 +78,7 @@ final class ProgramWaits {
 
     CompletableFuture<Void> whenSaved() {
         refuseInBlock("waiting for a save");
-        var barrier = new Work.Barrier(session.scope.caller(), new CompletableFuture<>());
-        Outcome.Failure closed = session.scope.intake.submit(barrier);
-        return closed == null ? barrier.saved() : CompletableFuture.failedFuture(Outcomes.toFailure(closed));
+        return session.scope.whenSaved(session.scope.caller());
     }
 
     /** A future for the program, which has the value once {@code inner} has completed. */

@@ -80,13 +80,7 @@ public final class Relay {
 
     /** As {@link Client#traced}. */
     public <T extends @Nullable Object> T traced(@Nullable Trace trace, Supplier<T> block) {
-        Caller caller = session.scope.caller();
-        caller.trace = trace;
-        try {
-            return block.get();
-        } finally {
-            caller.trace = null;
-        }
+        return session.scope.traced(trace, block);
     }
 
     /** It comes with one copy. */
@@ -145,12 +139,9 @@ public final class Relay {
     }
 
     private void whenSaved(Caller caller, Consumer<@Nullable Failure> then) {
-        var barrier = new Work.Barrier(caller, new CompletableFuture<>());
-        Outcome.Failure closed = session.scope.intake.submit(barrier);
-        if (closed != null) {
-            barrier.saved().completeExceptionally(Outcomes.toFailure(closed));
-        }
-        var _ = barrier.saved().whenComplete((_, failure) -> loop.execute(() -> then.accept((Failure) failure)));
+        var _ = session.scope
+                .whenSaved(caller)
+                .whenComplete((_, failure) -> loop.execute(() -> then.accept((Failure) failure)));
     }
 
     /** As {@link Client#ended}. The tasks of the promises that the end broke run first. */

@@ -33,30 +33,14 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
-final class AdminHandler {
+record AdminHandler(
+        Self self,
+        Shards shards,
+        AdminRouter router,
+        OverrideEntries overrides,
+        VatLog vatLog,
+        Consumer<Consumer<NodeReport>> reports) {
     private static final int SAMPLED_REQUESTS = 10;
-
-    private final Self self;
-    private final Shards shards;
-    private final AdminRouter router;
-    private final OverrideEntries overrides;
-    private final VatLog vatLog;
-    private final Consumer<Consumer<NodeReport>> reports;
-
-    AdminHandler(
-            Self self,
-            Shards shards,
-            AdminRouter router,
-            OverrideEntries overrides,
-            VatLog vatLog,
-            Consumer<Consumer<NodeReport>> reports) {
-        this.self = self;
-        this.shards = shards;
-        this.router = router;
-        this.overrides = overrides;
-        this.vatLog = vatLog;
-        this.reports = reports;
-    }
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
     void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {

@@ -256,13 +256,13 @@ public final class JsonValues {
         return fields.size() == 1 && RESERVED_KEYS.containsAll(fields.keySet());
     }
 
-    private static List<@Nullable Object> eachItem(List<?> items, UnaryOperator<@Nullable Object> change) {
+    public static List<@Nullable Object> eachItem(List<?> items, UnaryOperator<@Nullable Object> change) {
         List<@Nullable Object> changed = new ArrayList<>(items.size());
         items.forEach(item -> changed.add(change.apply(item)));
         return changed;
     }
 
-    private static Map<Object, @Nullable Object> eachField(Map<?, ?> fields, UnaryOperator<@Nullable Object> change) {
+    public static Map<Object, @Nullable Object> eachField(Map<?, ?> fields, UnaryOperator<@Nullable Object> change) {
         Map<Object, @Nullable Object> changed = LinkedHashMap.newLinkedHashMap(fields.size());
         fields.forEach((name, field) -> changed.put(name, change.apply(field)));
         return changed;

@@ -41,7 +41,7 @@ final class Calls {
                         reading.items(MessageReader.list(form, 3)),
                         result);
             } else {
-                hold(result, reading.finish(reading.value(json)));
+                slots.write(result, reading.finish(reading.value(json)));
             }
         } catch (Failure | ValueException refusal) {
             slots.fail(result, Problems.notSent(refusal));
@@ -59,16 +59,8 @@ final class Calls {
         }
         Slot.Path target = reading.path(id, path.subList(0, Math.max(0, path.size() - 1)));
         Trace traced = trace;
-        dispatcher.submit(target, reading.finish(arguments), new Dispatcher.Action() {
-            @Override
-            public void run(@Nullable Object object, @Nullable Object values) {
-                send(object, method, (List<?>) Objects.requireNonNull(values), traced, result);
-            }
-
-            @Override
-            public void refuse(Failure cause) {
-                slots.fail(result, Problems.notSent(cause));
-            }
+        submit(target, reading.finish(arguments), result, (object, values) -> {
+            send(object, method, (List<?>) Objects.requireNonNull(values), traced, result);
         });
     }
 
@@ -95,7 +87,7 @@ final class Calls {
             case "lookup" -> lookUp(whole, result);
             case "promise" -> {
                 result.isPassable = true;
-                hold(result, new Expression(first, whole.mentioned(), true, whole.bytes()));
+                slots.write(result, new Expression(first, whole.mentioned(), true, whole.bytes()));
             }
             case "trace" -> {
                 slots.letGo(whole.mentioned());
@@ -119,28 +111,20 @@ final class Calls {
     private void lookUp(Expression name, Slot result) {
         result.isPassable = true;
         Trace traced = trace;
-        dispatcher.submit(null, name, new Dispatcher.Action() {
-            @Override
-            public void run(@Nullable Object none, @Nullable Object arguments) {
-                if (!(arguments instanceof List<?> list && list.size() == 1 && list.getFirst() instanceof String vat)) {
-                    throw Problems.notRun("WrongType", "lookup takes a vat's name");
-                }
-                follow(result, relay.traced(traced, () -> relay.frontDesk().lookup(vat, "")));
+        submit(null, name, result, (_, arguments) -> {
+            if (!(arguments instanceof List<?> list && list.size() == 1 && list.getFirst() instanceof String vat)) {
+                throw Problems.notRun("WrongType", "lookup takes a vat's name");
             }
-
-            @Override
-            public void refuse(Failure cause) {
-                slots.fail(result, Problems.notSent(cause));
-            }
+            follow(result, relay.traced(traced, () -> relay.frontDesk().lookup(vat, "")));
         });
+    }
+
+    private void submit(Slot.@Nullable Path target, Expression arguments, Slot result, Dispatcher.Action action) {
+        dispatcher.submit(target, arguments, cause -> slots.fail(result, Problems.notSent(cause)), action);
     }
 
     private void follow(Slot result, Remote promise) {
         slots.follow(result, Objects.requireNonNull(References.handleOf(promise)));
-    }
-
-    private void hold(Slot result, Expression expression) {
-        slots.decide(result, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
     }
 
     private void saved(Slot result, @Nullable Failure failure) {

@@ -128,6 +128,10 @@ final class ConversationSlots {
         });
     }
 
+    void write(Slot slot, Expression expression) {
+        decide(slot, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+    }
+
     void fail(Slot slot, Failure failure) {
         decide(slot, new Slot.Failed(failure), 2L * failure.message().length());
         mayForget(slot);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +36,14 @@ final class Dispatcher {
 
     /** Something to do with a target and arguments, once they are known. */
     interface Action {
-        /** What it throws is given to {@link #refuse}. */
         void run(@Nullable Object target, @Nullable Object arguments);
-
-        void refuse(Failure cause);
     }
 
     private static final class Step {
         final Slot.@Nullable Path targetPath;
         final Expression arguments;
         final Action action;
+        final Consumer<Failure> refusal;
 
         @Nullable
         Object target;
@@ -62,10 +61,11 @@ final class Dispatcher {
         boolean awaitsTarget;
         boolean awaitsValues;
 
-        Step(Slot.@Nullable Path targetPath, Expression arguments, Action action) {
+        Step(Slot.@Nullable Path targetPath, Expression arguments, Consumer<Failure> refusal, Action action) {
             this.targetPath = targetPath;
             this.arguments = arguments;
             this.action = action;
+            this.refusal = refusal;
             hasTarget = targetPath == null;
         }
     }
@@ -91,9 +91,13 @@ final class Dispatcher {
         this.changed = changed;
     }
 
-    /** It takes over the uses of the slots that the arguments mention, which include the target's. */
-    void submit(Slot.@Nullable Path target, Expression arguments, Action action) {
-        Step step = new Step(target, arguments, action);
+    /**
+     * It takes over the uses of the slots that the arguments mention, which include the target's.
+     *
+     * @param refusal hears why the action did not run, or what it threw
+     */
+    void submit(Slot.@Nullable Path target, Expression arguments, Consumer<Failure> refusal, Action action) {
+        Step step = new Step(target, arguments, refusal, action);
         if (waiting.isEmpty() && attempt(step, Set.of())) {
             return;
         }
@@ -132,7 +136,7 @@ final class Dispatcher {
         List<Step> steps = List.copyOf(waiting);
         waiting.clear();
         for (Step step : steps) {
-            step.action.refuse(cause);
+            step.refusal.accept(cause);
             slots.letGo(step.arguments.mentioned());
         }
         schedule();
@@ -201,7 +205,7 @@ final class Dispatcher {
             step.action.run(step.target, step.values == null ? valuesOf(step.arguments) : step.values);
         } catch (RuntimeException failure) {
             hasStopped |= stopsAtRefusal && step.targetPath != null;
-            step.action.refuse(Problems.notShown(failure));
+            step.refusal.accept(Problems.notShown(failure));
         }
         slots.letGo(step.arguments.mentioned());
         return true;

@@ -4,6 +4,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
@@ -11,7 +12,6 @@ import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Value;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -180,15 +180,11 @@ final class Evaluation {
     private @Nullable Object parts(@Nullable Object value, int depth) {
         if (value instanceof List<?> items) {
             unfold(items.size());
-            List<@Nullable Object> known = new ArrayList<>(items.size());
-            items.forEach(item -> known.add(inner(item, depth)));
-            return known;
+            return JsonValues.eachItem(items, item -> inner(item, depth));
         }
         if (value instanceof Map<?, ?> fields) {
             unfold(fields.size());
-            Map<Object, @Nullable Object> known = LinkedHashMap.newLinkedHashMap(fields.size());
-            fields.forEach((name, field) -> known.put(name, inner(field, depth)));
-            return known;
+            return JsonValues.eachField(fields, field -> inner(field, depth));
         }
         NameHandle handle = References.handleOf(value);
         if (handle != null && passesPromises) {

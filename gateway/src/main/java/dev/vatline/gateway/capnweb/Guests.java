@@ -96,8 +96,7 @@ final class Guests {
                 reading.letGo();
                 slots.fail(slot, thrown(value));
             } else {
-                Expression expression = reading.finish(value);
-                slots.decide(slot, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+                slots.write(slot, reading.finish(value));
             }
         } catch (Failure unusable) {
             slots.fail(slot, unusable);
@@ -209,17 +208,11 @@ final class Guests {
 
         private void answer(Call call, Slot result) {
             var value = new Expression(new Slot.Path(result, List.of()), List.of(result), true, 0);
-            dispatcher.submit(null, value, new Dispatcher.Action() {
-                @Override
-                public void run(@Nullable Object none, @Nullable Object returned) {
-                    call.answer.accept(Outcomes.of(returned, relay.scope()));
-                }
-
-                @Override
-                public void refuse(Failure cause) {
-                    call.answer.accept(Outcomes.threw(cause, Problems.ORIGIN));
-                }
-            });
+            dispatcher.submit(
+                    null,
+                    value,
+                    cause -> call.answer.accept(Outcomes.threw(cause, Problems.ORIGIN)),
+                    (_, returned) -> call.answer.accept(Outcomes.of(returned, relay.scope())));
         }
 
         private void refuse(Call call, Failure cause) {

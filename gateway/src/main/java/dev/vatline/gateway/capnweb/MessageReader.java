@@ -1,13 +1,13 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.values.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -49,8 +49,12 @@ final class MessageReader {
     }
 
     static List<?> list(List<?> form, int position) {
-        if (position < form.size() && form.get(position) instanceof List<?> list) {
-            return list;
+        return part(form, position, List.class);
+    }
+
+    private static <T> T part(List<?> form, int position, Class<T> type) {
+        if (position < form.size() && type.isInstance(form.get(position))) {
+            return type.cast(form.get(position));
         }
         throw malformed(form);
     }
@@ -95,9 +99,7 @@ final class MessageReader {
     }
 
     List<@Nullable Object> items(List<?> json) {
-        List<@Nullable Object> items = new ArrayList<>(json.size());
-        json.forEach(item -> items.add(value(item)));
-        return items;
+        return JsonValues.eachItem(json, this::value);
     }
 
     @Nullable
@@ -108,11 +110,7 @@ final class MessageReader {
             when wrapper.size() == 1 && wrapper.getFirst() instanceof List<?> items -> items(items);
             case List<?> form when !form.isEmpty() && form.getFirst() instanceof String tag -> tagged(tag, form);
             case List<?> other -> throw malformed(other);
-            case Map<?, ?> fields -> {
-                Map<Object, @Nullable Object> read = LinkedHashMap.newLinkedHashMap(fields.size());
-                fields.forEach((name, field) -> read.put(name, value(field)));
-                yield read;
-            }
+            case Map<?, ?> fields -> JsonValues.eachField(fields, this::value);
             // JavaScript has already rounded it, so no whole type may take it for exact.
             case Long number
             when number > Writing.SAFE_INTEGER || number < -Writing.SAFE_INTEGER -> BigDecimal.valueOf(number);
@@ -140,7 +138,7 @@ final class MessageReader {
                 case "inf" -> Double.POSITIVE_INFINITY;
                 case "-inf" -> Double.NEGATIVE_INFINITY;
                 case "nan" -> Double.NaN;
-                case "bigint" -> bigInteger(text(form, 1));
+                case "bigint" -> bigInteger(part(form, 1, String.class));
                 case "date" -> form.contains(null) ? unsupported("an invalid Date") : Instant.ofEpochMilli(id(form, 1));
                 case "bytes" -> bytes(form);
                 case "error" -> error(form);
@@ -177,11 +175,11 @@ final class MessageReader {
     }
 
     private @Nullable Object bytes(List<?> form) {
-        String container = form.size() > 2 ? text(form, 2) : "Uint8Array";
+        String container = form.size() > 2 ? part(form, 2, String.class) : "Uint8Array";
         if (!container.equals("Uint8Array") && !container.equals("ArrayBuffer")) {
             return unsupported(Values.quote(container) + ": pass a Uint8Array or an array");
         }
-        byte[] decoded = Base64.getDecoder().decode(text(form, 1));
+        byte[] decoded = Base64.getDecoder().decode(part(form, 1, String.class));
         bytes += decoded.length;
         return decoded;
     }
@@ -236,12 +234,5 @@ final class MessageReader {
     private @Nullable Object unsupported(String feature) {
         refuse(Problems.unsupported(feature));
         return null;
-    }
-
-    private static String text(List<?> form, int position) {
-        if (position < form.size() && form.get(position) instanceof String text) {
-            return text;
-        }
-        throw malformed(form);
     }
 }

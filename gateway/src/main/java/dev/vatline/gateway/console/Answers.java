@@ -7,7 +7,7 @@ import dev.vatline.node.admin.Administration;
 import dev.vatline.node.diagnosis.Probe;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Makes the console's replies out of the cluster's. It loads at its first use, so a node that is only probed never loads JSON. */
@@ -20,17 +20,21 @@ final class Answers {
         return HttpReply.of(200, HttpReply.JSON, MAPPER.writeValueAsBytes(value));
     }
 
-    /** A probe waits for its answers, so it gets a thread of its own. */
-    static <T> CompletionStage<T> probe(Administration cluster, Function<Probe, T> diagnosis) {
+    /** Work that waits for the cluster's answers gets a thread of its own. */
+    static <T> CompletionStage<T> waiting(Supplier<T> work) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return diagnosis.apply(new Probe(cluster, CompletableFuture::join, (_, _) -> {}));
+                        return work.get();
                     } catch (IllegalStateException unanswered) {
                         throw new Rejection(503, "Unavailable", String.valueOf(unanswered.getMessage()));
                     }
                 },
                 Thread::startVirtualThread);
+    }
+
+    static Probe probe(Administration cluster) {
+        return new Probe(cluster, CompletableFuture::join, (_, _) -> {});
     }
 
     static <T extends AdminReply> T expect(Class<T> type, AdminReply reply) {

@@ -12,15 +12,12 @@ import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The console's list of traces, and the timeline of one. */
@@ -43,17 +40,16 @@ final class Traces {
     }
 
     CompletionStage<HttpReply> list(Request request) {
-        return outlines.get(request.loop()).thenCompose(reply -> {
-            AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-            return unfinished(request, all)
-                    .thenApply(unfinished -> Answers.json(all.spans().stream()
-                            .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
-                            .values()
-                            .stream()
-                            .map(spans -> listed(spans, all, unfinished))
-                            .toList()
-                            .reversed()));
-        });
+        return outlines.get(request.loop()).thenCompose(reply -> Answers.waiting(() -> list(reply)));
+    }
+
+    private HttpReply list(AdminReply reply) {
+        AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
+        Set<TraceId> unfinished = unfinished(all);
+        return Answers.json(TraceSpan.byTrace(all.spans().stream())
+                .map(spans -> listed(spans, all, unfinished))
+                .toList()
+                .reversed());
     }
 
     CompletionStage<HttpReply> draw(Request request) {
@@ -61,35 +57,30 @@ final class Traces {
         if (id == null) {
             throw new Rejection(400, "BadTraceId", "A trace's id is 32 hex digits.");
         }
-        // The spans are read again, since a wait that has ended meanwhile has added some.
-        return read(request, id)
-                .thenCompose(before -> unfinished(request, before)
-                        .thenCompose(unfinished -> read(request, id)
-                                .thenCompose(after -> draw(
-                                        request,
-                                        after,
-                                        !unfinished.isEmpty() || !after.spans().equals(before.spans())))));
+        return Answers.waiting(() -> {
+            AdminReply.Spans before = read(id);
+            boolean isUnfinished = !unfinished(before).isEmpty();
+            // The spans are read again, since a wait that has ended meanwhile has added some.
+            AdminReply.Spans after = read(id);
+            boolean isWaiting = isUnfinished || !after.spans().equals(before.spans());
+            return Answers.json(new Drawn(withFloor(timeline(after)), isWaiting));
+        });
     }
 
-    private CompletionStage<HttpReply> draw(Request request, AdminReply.Spans spans, boolean isWaiting) {
-        return withFloor(request, timeline(spans)).thenApply(timeline -> Answers.json(new Drawn(timeline, isWaiting)));
+    private AdminReply.Spans read(TraceId id) {
+        return Answers.expect(
+                AdminReply.Spans.class, ask(new AdminRequest.ReadTrace(id)).join());
     }
 
-    private CompletionStage<AdminReply.Spans> read(Request request, TraceId id) {
-        return ask(request, new AdminRequest.ReadTrace(id))
-                .thenApply(reply -> Answers.expect(AdminReply.Spans.class, reply));
-    }
-
-    private CompletionStage<Set<TraceId>> unfinished(Request request, AdminReply.Spans reply) {
+    private Set<TraceId> unfinished(AdminReply.Spans reply) {
         return reply.spans().isEmpty()
-                ? CompletableFuture.completedFuture(Set.of())
-                : Answers.probe(node.administration(), probe -> UnfinishedTraces.among(probe, reply.spans()))
-                        .thenApplyAsync(Function.identity(), request.loop()::execute);
+                ? Set.of()
+                : UnfinishedTraces.among(Answers.probe(node.administration()), reply.spans());
     }
 
     CompletionStage<HttpReply> sample(Request request) {
-        return ask(request, new AdminRequest.Sample())
-                .thenApply(reply -> Answers.json(Answers.expect(AdminReply.Done.class, reply)));
+        return Answers.waiting(() -> Answers.json(Answers.expect(
+                AdminReply.Done.class, ask(new AdminRequest.Sample()).join())));
     }
 
     /** Gives the latest requests' spans, and then their traces' outlines. */
@@ -144,24 +135,21 @@ final class Traces {
         return Timeline.of(spans, map, unheard);
     }
 
-    private CompletionStage<Timeline> withFloor(Request request, Timeline timeline) {
-        Map<Timeline.Leg, Long> roundTrips = new HashMap<>();
-        CompletableFuture<?>[] soundings = timeline.legs().stream()
+    private Timeline withFloor(Timeline timeline) {
+        Map<Timeline.Leg, CompletableFuture<AdminReply>> soundings = new HashMap<>();
+        timeline.legs().stream()
                 .limit(MAX_LEGS)
-                .map(leg -> ask(request, new AdminRequest.Sound(leg.from(), leg.to()))
-                        .thenAccept(reply -> {
-                            if (reply instanceof AdminReply.RoundTrip(long micros)) {
-                                roundTrips.put(leg, micros);
-                            }
-                        }))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(soundings).thenApply(_ -> timeline.withFloor(roundTrips));
+                .forEach(leg -> soundings.put(leg, ask(new AdminRequest.Sound(leg.from(), leg.to()))));
+        Map<Timeline.Leg, Long> roundTrips = new HashMap<>();
+        soundings.forEach((leg, reply) -> {
+            if (reply.join() instanceof AdminReply.RoundTrip(long micros)) {
+                roundTrips.put(leg, micros);
+            }
+        });
+        return timeline.withFloor(roundTrips);
     }
 
-    /** Completes on the request's loop. */
-    private CompletableFuture<AdminReply> ask(Request request, AdminRequest question) {
-        CompletableFuture<AdminReply> answer = new CompletableFuture<>();
-        node.administer(question, reply -> request.loop().execute(() -> answer.complete(reply)));
-        return answer;
+    private CompletableFuture<AdminReply> ask(AdminRequest question) {
+        return node.administration().ask(question);
     }
 }

@@ -56,6 +56,7 @@ final class WaitingWork {
                     "Busy",
                     "This node is already running " + AT_ONCE + " searches. Try again when one has ended.");
         }
-        return Answers.probe(cluster, diagnosis.andThen(Answers::json)).whenComplete((_, _) -> running.release());
+        return Answers.waiting(() -> Answers.json(diagnosis.apply(Answers.probe(cluster))))
+                .whenComplete((_, _) -> running.release());
     }
 }

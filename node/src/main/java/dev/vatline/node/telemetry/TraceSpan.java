@@ -48,13 +48,17 @@ public record TraceSpan(
         CONTINUATION
     }
 
-    /** Of each trace, the call that started first and the span that committed last, in the order of their starts. */
-    public static List<TraceSpan> outlines(Stream<TraceSpan> spans) {
-        Comparator<TraceSpan> byStart = Comparator.comparingLong(TraceSpan::startMicros);
+    public static Stream<List<TraceSpan>> byTrace(Stream<TraceSpan> spans) {
         return spans
                 .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
                 .values()
-                .stream()
+                .stream();
+    }
+
+    /** Of each trace, the call that started first and the span that committed last, in the order of their starts. */
+    public static List<TraceSpan> outlines(Stream<TraceSpan> spans) {
+        Comparator<TraceSpan> byStart = Comparator.comparingLong(TraceSpan::startMicros);
+        return byTrace(spans)
                 .flatMap(trace -> Stream.concat(
                         trace.stream()
                                 .filter(span -> span.kind != Kind.REQUEST && !span.vat.equals(DIRECTORY))
