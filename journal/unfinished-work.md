@@ -20,9 +20,3 @@ These come from reading it, and none was reproduced.
 - `Planner.waysToMake` and `evenReplicas` may undo each other if load forbids the swap of leaders.
 
 A zone's return was measured at 102 versions of the map on 600 simulated nodes.
-
-## The size of the source
-
-Ending the known wrong answers was meant to leave less code. Merges, spares, stand-ins and class-path programs went, but migrations took 2,000 lines, and the checks of
-upgrades and libraries 1,200. Reading the kernel, the node and the runtime for needless code then removed 1,700. There was almost no dead or repeated code to find.
-Without its checkers and benchmarks, the product is about 2,600 lines larger than 2836c65f. Only removing a feature would close that gap.
