@@ -1,5 +1,6 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.platform.Io;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,22 +23,24 @@ final class BackupFolder {
     static final String STOPPED_MANIFEST = "manifest-stopped";
 
     private final Path path;
+    private final String manifestName;
     private final Map<Path, FileChannel> files = new LinkedHashMap<>();
 
     private final List<Path> changedFolders;
 
-    private BackupFolder(Path path, List<Path> changedFolders) {
+    private BackupFolder(Path path, String manifestName, List<Path> changedFolders) {
         this.path = path;
+        this.manifestName = manifestName;
         this.changedFolders = changedFolders;
     }
 
-    static BackupFolder create(Path path) {
+    static BackupFolder create(Path path, String manifestName) {
         try {
             PrivateFiles.createFolder(path);
             if (!PrivateFiles.isEmpty(path)) {
                 throw new BackupException(path + " is not empty: each backup needs a folder of its own");
             }
-            return new BackupFolder(path, withAncestors(path.toRealPath()));
+            return new BackupFolder(path, manifestName, withAncestors(path.toRealPath()));
         } catch (IOException e) {
             throw new BackupException("cannot make the folder " + path, e);
         }
@@ -65,18 +68,16 @@ final class BackupFolder {
     }
 
     /** A manifest that a crash tore has the wrong checksum. */
-    void complete(String name, Manifest manifest) {
-        Path file = path.resolve(name);
+    void complete(Manifest manifest) {
+        Path file = path.resolve(manifestName);
         FileChannel channel = open(file);
         write(file, channel, ByteBuffer.wrap(manifest.encode()));
         syncAndClose(file, channel);
-        try {
+        Io.run(path, "sync", () -> {
             for (Path folder : changedFolders) {
                 syncAndClose(folder, FileChannel.open(folder));
             }
-        } catch (IOException e) {
-            throw new BackupException("cannot sync " + path, e);
-        }
+        });
     }
 
     /** Deletes what was written. */
@@ -91,21 +92,15 @@ final class BackupFolder {
     }
 
     static void write(Path file, FileChannel channel, ByteBuffer bytes) {
-        try {
+        Io.run(file, "write", () -> {
             while (bytes.hasRemaining()) {
                 channel.write(bytes);
             }
-        } catch (IOException e) {
-            throw new BackupException("cannot write " + file, e);
-        }
+        });
     }
 
     static void sync(Path file, FileChannel channel) {
-        try {
-            channel.force(true);
-        } catch (IOException e) {
-            throw new BackupException("cannot sync " + file, e);
-        }
+        Io.run(file, "sync", () -> channel.force(true));
     }
 
     static void syncAndClose(Path file, FileChannel channel) {
@@ -117,15 +112,13 @@ final class BackupFolder {
     }
 
     private FileChannel open(Path file) {
-        try {
+        return Io.call(file, "create", () -> {
             FileChannel channel = FileChannel.open(
                     file,
                     Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             files.put(file, channel);
             return channel;
-        } catch (IOException e) {
-            throw new BackupException("cannot create " + file, e);
-        }
+        });
     }
 }
