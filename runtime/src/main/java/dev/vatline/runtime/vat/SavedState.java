@@ -90,7 +90,6 @@ public final class SavedState {
         if (written != null) {
             LiveViews.requireNone(object, written, () -> readBack(state, object.type(), scope));
         }
-        ResidentFields.keep(object, state, values);
         return state;
     }
 
@@ -149,10 +148,6 @@ public final class SavedState {
     }
 
     static LiveObject read(Value state, long name, Code code, TurnScope scope) {
-        LiveObject resident = ResidentFields.take(name, state, scope);
-        if (resident != null) {
-            return resident;
-        }
         return ValueReader.read(state, scope, in -> {
             in.startList();
             if (!(in.nextValue(Scalar.INT) instanceof Integer version)
