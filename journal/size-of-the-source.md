@@ -12,7 +12,7 @@ running ahead: 34,000 lines. So were about two thirds of `runtime/program`. The 
 
 The guess was wrong. The changes below come to 1% of those 34,000 lines, and `runtime/program` gave nothing. A shared mechanism usually costs most of what it saves.
 
-| Change | Net lines |
+| Change | Net lines, about |
 |---|---|
 | `AdminLine` is the only connection that operators' requests use, where three listeners each did the handshake. `QuestionQueue` replaces four loops that each kept a few questions under way. Diagnoses ask a `Probe` for facts of one type. A stopped kernel is copied by the backup's own loop. | -135 |
 | `Operator` is a mixin, which no command opens or closes | -125 |
