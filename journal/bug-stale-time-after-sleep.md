@@ -15,7 +15,7 @@ If no majority is found, and [no peer bears out its own time](bug-one-regions-cl
 **Cost.** A new leader's first turn waits for a round trip to its nearest peer, or for up to four seconds if none answers. A lone node takes no turn for up to 30 s after a sleep.
 In one run of the audit's `faults`, with three nodes and their callers on four busy cores, 84 such waits had a median of 31 ms, and the longest took 343 ms.
 
-**Left.** A machine that nobody replaces as leader, and whose clocks both stood still, goes by a stale time until its next round. Its keys and sessions are [safe](bug-wrong-clock-expired-keys.md).
+**Since then.** That left a stale time to a machine that nobody replaces as leader. Now [only turns that use time wait](clocks.md#only-turns-that-use-time-ask), and they do so there too.
 
 **Test.** `ClocksTest`. The script that first showed it now waits 45 s for an answer, not 20.
 

@@ -544,3 +544,10 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 
 `ClusterVersionTest.risesOnlyOnceEveryNodeHasItAndThenStays` checked a rise from 3 to 4 that nothing waited for. Older data is now at version 4 at once, and only an operator raises it.
 `OtherReleasesTest`, `RollingUpgradeIT` and the audit's `rolling` check that.
+## Confirming the time
+
+| Test | Change |
+|---|---|
+| `ClocksTest.newClientsDoNotWaitForPeersThatAreKnownToBeDown` | It demanded that a single replica answers `now()` with no peer in reach, which could be stale. `withNoPeerInReachOnlyVatsThatUseTimeWait` keeps its bound for other calls, and demands that this one waits. |
+| `ClocksTest.aNodeThatStartsWithAWrongClockLeads*` | A node with a fast clock no longer takes the time of its only peer, which may have slept. `status` now says that no clock agrees with it. The rest is unchanged. |
+| Random runs that check punctuality | They have one replica. A confirmation takes no time in them, as a commit takes none. |

@@ -97,7 +97,7 @@ That verdict put running alone above a right answer. Waiting is better, and most
 `Fault.WRONG_CLOCK` used to reset a single replica's wrong clock at each restart. It no longer does. Seven cases of `ClocksTest` failed before these changes.
 The later start of a client moved `SurgeTest`'s one seed past its [chancy bound](bug-window-opens-ahead-of-its-credits.md) of 1,500 queued calls, to 1,609. Of 24 seeds, 6 exceeded that bound before, the worst with 1,823, and 4 after, the worst with 2,511.
 
-**Left open.** A connection can outlast the sleep, as that of a client on the same machine does, or an idle WebSocket. Its calls see the stale time until the next round. Only asking a peer for each call would show that, which adds a round trip between regions
+**What that left.** A connection can outlast the sleep, as that of a client on the same machine does, or an idle WebSocket. Its calls see the stale time until the next round. Only asking a peer for each call would show that, which adds a round trip between regions
 where a region has one node. And a machine that wakes with no peer in reach sees just what one that is cut off sees, and that one must go on.
 
 ## Clocks that jump in turn
@@ -105,5 +105,28 @@ where a region has one node. And a machine that wakes with no peer in reach sees
 A test on real processes stepped three clocks by two days, one after another, and a timer of a day fired within seconds. The simulator shows how. The first node compares clocks at once, is outvoted, and goes on by the old time. The others then jump and follow,
 but it learns that only at its next round, and a timer that it set meanwhile is overdue then. Keys last, since a step does not count toward their lives.
 
-That is within the stated rules, but still a known issue, since every clock is right by then. A node that steps could tell its peers, which would cut the ten seconds to about one, and was not tried. To end it, a node with a fast clock would have to ask before every turn.
-`ClocksTest` has both cases.
+That was within the stated rules, but wrong, since every clock is right by then.
+
+## Only turns that use time ask
+
+Both cases need a peer's answer to a question that was asked after the call arrived. The earlier verdicts took that to mean a round trip for every call, but few turns use time.
+
+| Option | Verdict |
+|---|---|
+| Hold a batch that used time until a peer answers | Every vat in the batch pays, and with no peer one timer stops the kernel. |
+| Hold input until a peer answers | Nobody knows beforehand which calls will use time. |
+| Abort the turn at `now()`, and run it again after the answer | Each such turn would run twice, with a trusted program's outside effects. |
+| Do not count a step toward a timer, as for keys | `now()` is still stale, and after a real sleep every timer is late. |
+| **Hold the turn's effects, as for a turn with large values** | Chosen. It runs again only if its time is over a second old at the answer, which covers both a correction and a long wait. |
+
+This replaced the wall clock in packets, the wait of new connections, and the stop of a whole kernel for a new leader or a clock that has jumped. Hosts never wait: they time only how long things last, and steps do not count toward that.
+
+- **One answer covers the vat's queue**, or a vat would take one such turn in a round trip. It covers the mail that was there at the question, and the steps that follow from it, for four seconds.
+- **Questions are numbered.** A sleep takes no time by the sleeper's clocks, so a question and a later call can have the same millisecond.
+- **They are not rounds.** If each began one, the nearest peer would always end it, and no majority would ever be counted. A wait of 200 ms begins one.
+- **A peer whose own clock has just jumped vouches for nothing**, since it may have slept too.
+- **A node that starts takes no earlier time from a single peer.** It used to, and would then have confirmed a sleeper's stale time back to it.
+
+A wrong guess: that three replicas were safe because a suspended leader is replaced. With one follower down nobody can be elected, and the sleeper wakes as leader. So it also asks while a follower is silent.
+
+**Left open.** A follower can be lost in the very second of the suspension, before its silence shows. The other follower could refuse the stale batch, but that is in the leader's log by then, and commits when it is elected again. Only asking before every turn that uses time would end this.

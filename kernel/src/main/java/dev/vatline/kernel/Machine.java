@@ -88,6 +88,7 @@ final class Machine implements Kernel {
             hasStarted = true;
             protocol.links.resume();
             hosting.heldTurns.resume();
+            hosting.timeWaits.resume();
             // The system vat's code is the node's own, and a new leader may have mended it.
             hosting.parking.parkedTurns.retryAll("");
             if (Restored.take(store)) {
@@ -163,6 +164,7 @@ final class Machine implements Kernel {
     @Override
     public boolean work(int budget) {
         long startNanos = pressure.nanos();
+        hosting.timeWaits.wakeAnswered();
         ringAlarms();
         for (int steps = 0; steps < budget && !store.isBatchFull(); ) {
             int taken = writeHeldPart() + runTask(budget - steps);
@@ -227,6 +229,7 @@ final class Machine implements Kernel {
     @Override
     public void heed(Pressure source) {
         pressure = source;
+        hosting.timeWaits.witness = source.timeWitness();
         workSinceNanos = source.nanos();
     }
 

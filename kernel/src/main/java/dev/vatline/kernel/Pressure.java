@@ -9,6 +9,10 @@ public interface Pressure {
         return 0;
     }
 
+    default TimeWitness timeWitness() {
+        return TimeWitness.NONE;
+    }
+
     /** Whether the present {@link Kernel#work} has gone on for long enough. */
     default boolean isLate() {
         return false;

@@ -99,6 +99,9 @@ final class Term {
     }
 
     void tick() {
+        if (leading != null) {
+            leading.tick();
+        }
         aloneTicks = desired.mayCommitInOneRegion() && !isFollowedElsewhere() ? aloneTicks + 1 : 0;
         boolean isWaiting = writer.commitIndex() == lastCommitIndex
                 && lastCommitIndex < writer.log().lastIndex();

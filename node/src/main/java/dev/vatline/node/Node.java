@@ -118,7 +118,6 @@ public final class Node implements Acceptor {
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,
-                clocks,
                 adminHandler::takeFromClient);
     }
 
@@ -272,11 +271,6 @@ public final class Node implements Acceptor {
     /** Tells {@code otherwise} why, now or later, if the map has this node in another region. */
     void requireRegion(String region, Consumer<String> otherwise) {
         self.requireRegion(region, otherwise);
-    }
-
-    /** Runs {@code then} when a new connection to the web port may be served. It is for the first loop. */
-    void admit(Runnable then) {
-        clocks.admit(firstLoop, then);
     }
 
     private void timeBecameKnown() {

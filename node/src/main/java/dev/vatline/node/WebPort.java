@@ -74,7 +74,7 @@ public final class WebPort implements AutoCloseable {
                 mostPacketBytes,
                 tls(config, web.identity()),
                 certificateExpiries);
-        port = NettyNetwork.listenForSockets(web.listen(), loop, socket -> node.admit(() -> accept(socket)));
+        port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }
 

@@ -75,7 +75,12 @@ final class Calendar {
         return Math.min(endMillis, Objects.requireNonNullElse(deadlinesMillis.higher(nowMillis()), endMillis));
     }
 
-    private void jump(long millis) {
+    void step(long millis) {
+        offsetMillis += millis;
+        processes.forEach(process -> process.jumpWall(millis));
+    }
+
+    void jump(long millis) {
         offsetMillis += millis;
         processes.forEach(process -> process.skip(millis));
     }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import java.util.function.Consumer;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.ReplicaReport;
@@ -25,6 +26,7 @@ public final class SimulatedNode {
     private SimulatedProcess process;
     private @Nullable Node node;
     private long clockErrorMillis;
+    private @Nullable SimulatedProcess suspended;
     private @Nullable ClusterMap lastMap;
 
     SimulatedNode(Host host, NodeStarter starter, Trace trace) {
@@ -110,10 +112,29 @@ public final class SimulatedNode {
     }
 
     public void resume() {
-        if (process.isPaused()) {
+        if (process.isPaused() && process != suspended) {
             note("resumes");
             process.resume();
         }
+    }
+
+    /** Returns what wakes it after a sleep of a given length. Nothing else does, but it can be killed meanwhile. */
+    Consumer<Duration> suspend() {
+        SimulatedProcess sleeper = process;
+        pause();
+        suspended = sleeper;
+        return sleep -> {
+            suspended = null;
+            if (!sleeper.isDead()) {
+                sleeper.skip(-sleep.toMillis());
+                clockErrorMillis -= sleep.toMillis();
+                resume();
+            }
+        };
+    }
+
+    void stepClock(Duration step) {
+        setClockError(step.plusMillis(clockErrorMillis));
     }
 
     /** Makes its wall clock jump to being this far ahead, or behind if negative. */

@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import java.util.Collections;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
@@ -256,6 +257,25 @@ public final class World {
         schedules.clear();
         network().heal();
         nodes().forEach(SimulatedNode::heal);
+    }
+
+    /** Passes time while a node's virtual machine is suspended. Its clocks stand still, so it wakes with no sign of that. */
+    public void suspend(SimulatedNode node, Duration time) {
+        var wake = node.suspend();
+        Instant start = now();
+        run(Collections.min(List.of(time, Duration.ofSeconds(5))));
+        calendar.jump(Math.max(0, Duration.between(now(), start.plus(time)).toMillis()));
+        wake.accept(Duration.between(start, now()));
+    }
+
+    /** Steps these nodes' wall clocks ahead, with a gap between them, and then all others. {@link #now} steps with the last. */
+    public void stepClocksInTurn(List<SimulatedNode> first, Duration step, Duration gap) {
+        for (SimulatedNode node : first) {
+            run(gap);
+            node.stepClock(step);
+        }
+        first.forEach(node -> node.stepClock(step.negated()));
+        calendar.step(step.toMillis());
     }
 
     /** The newest that any node has had. */

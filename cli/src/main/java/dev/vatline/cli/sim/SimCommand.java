@@ -52,6 +52,9 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--gathered", description = "As --spread, with most vats in one region, where they run ahead.")
     private boolean gathered;
 
+    @Option(names = "--clocks", description = "In every run, suspend a virtual machine or step the clocks in turn.")
+    private boolean clocks;
+
     @Option(
             names = "--abandon",
             description =
@@ -84,6 +87,7 @@ public final class SimCommand implements Callable<Integer> {
                 spec,
                 !(spread || gathered || abandon) || nodes == null,
                 "--spread, --gathered and --abandon choose their own number of nodes");
+        Usage.require(spec, !clocks || !(spread || gathered || abandon || nodes != null), "--clocks chooses its own cluster");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -95,7 +99,7 @@ public final class SimCommand implements Callable<Integer> {
             out.printf(
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
-                    (gathered ? " --gathered" : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
+                    (clocks ? " --clocks" : "") + (gathered ? " --gathered" : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
                             + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : ""),
                     shrink ? example.shrunk() : example);
@@ -119,6 +123,9 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Setting setting(long ofSeed) {
+        if (clocks) {
+            return moves ? Setting.disturbingClocks(ofSeed).withMoves() : Setting.disturbingClocks(ofSeed);
+        }
         if (abandon) {
             return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
         }

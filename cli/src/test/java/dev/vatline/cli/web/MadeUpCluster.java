@@ -108,7 +108,7 @@ final class MadeUpCluster {
                         0,
                         0,
                         new Usage(0, 0, 0, 0, 0, List.of(new CertificateExpiry("node", 0, leftMillis(id))))),
-                new ClockReport(true, 0, List.of()),
+                new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
                 new VersionReport(Versions.FIRST, Versions.FIRST));
     }

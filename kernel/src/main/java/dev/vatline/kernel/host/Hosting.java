@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
@@ -51,6 +52,7 @@ public final class Hosting {
     public final Failures failures;
     public final Parking parking;
     public final HeldTurns heldTurns;
+    public final TimeWaits timeWaits;
     public final Scheduler scheduler;
     public final Lookahead lookahead;
     public final Clients clients;
@@ -95,6 +97,7 @@ public final class Hosting {
                 moves,
                 protocol,
                 meters);
+        timeWaits = turns.timeWaits;
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists, protocol.unseen);
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -55,12 +56,13 @@ public record Scheduler(
 
         int steps = 0;
         boolean hasMore;
-
+        TimeWaits.sliceStarts(vat);
         do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
         } while (hasMore && steps < budget && !slice.isOver(steps));
+        TimeWaits.sliceEnds(vat);
         hasMore &= vat.isSession || vat.isEnding || !(vat.inbox.isEmpty() && vat.notices.isEmpty());
         vats.noteBacklog(vat, hasMore);
         vat.isScheduled = false;
@@ -103,6 +105,9 @@ public record Scheduler(
 
     /** Returns false if there was nothing to do. */
     private boolean step(Vat vat) {
+        if (turns.timeWaits.has(vat.id)) {
+            return false;
+        }
         if (heldTurns.has(vat.id)) {
             return parking.finishHeld(vat);
         }

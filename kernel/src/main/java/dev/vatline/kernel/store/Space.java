@@ -145,7 +145,9 @@ public enum Space {
     /** (tab, 0): what a call that is here owes for answers that came after it was sent. */
     TABS(70),
     /** (0, 0): what operators' latest decisions on parked turns and failures came to. */
-    DECISIONS(71);
+    DECISIONS(71),
+    /** (vat, 0): a vat that waits for the time to be confirmed. */
+    TIME_WAITS(72);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -46,8 +46,13 @@ public interface Delivery {
         return null;
     }
 
-    /** Since the epoch. It never goes back, even when leadership moves. */
+    /** Since the epoch. It never goes back, even when leadership moves. It may be far behind, so it is only for labels. */
     long timeMillis();
+
+    /** The same for a program. The turn takes effect only if that time is confirmed, or was never in doubt. */
+    default long readTime() {
+        return timeMillis();
+    }
 
     /** If this is the retry of a turn that was parked for stopping a node: a time no later than that parking. Otherwise zero. */
     default long pardonedMillis() {

@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 
 /** A turn that has run, and that takes effect only when its large values have been written. It is not stored. */
 final class HeldTurn {
+    private static final long OVERHEAD_BYTES = 256;
+
     private record Unwritten(LargeArray source, BlobDraft draft) {}
 
     final Actor actor;
@@ -54,18 +56,29 @@ final class HeldTurn {
     /** Whether a turn has a value that is larger than a part. */
     static boolean isNeeded(Turn turn, int partBytes) {
         for (Act act : turn.acts()) {
-            Value value = switch (act) {
-                case Act.Send send -> send.message();
-                case Act.Resolve(long _, Outcome.Data(Value data)) -> data;
-                case Act.Save save -> save.state();
-                case Act.Await await -> await.message();
-                default -> Value.EMPTY;
-            };
-            if (isLarge(value, partBytes)) {
+            if (!(act instanceof Act.Put) && isLarge(valueOf(act), partBytes)) {
                 return true;
             }
         }
         return turn.outcome() instanceof Outcome.Data(Value result) && isLarge(result, partBytes);
+    }
+
+    /** Roughly what it takes in memory. */
+    static long sizeBytes(Turn turn) {
+        return OVERHEAD_BYTES
+                + (turn.outcome() instanceof Outcome.Data(Value result) ? result.sizeBytes() : 0)
+                + turn.acts().stream().mapToLong(act -> OVERHEAD_BYTES + valueOf(act).sizeBytes()).sum();
+    }
+
+    private static Value valueOf(Act act) {
+        return switch (act) {
+            case Act.Send send -> send.message();
+            case Act.Resolve(long _, Outcome.Data(Value data)) -> data;
+            case Act.Save save -> save.state();
+            case Act.Await await -> await.message();
+            case Act.Put(long _, byte[] _, Value row) when row != null -> row;
+            default -> Value.EMPTY;
+        };
     }
 
     long unwrittenBytes() {

@@ -10,7 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes turns' large values a part at a time, so that other vats' commits go between them.
+ * Writes turns' large values a part at a time, so that other vats' commits go between them. A turn is also held while it
+ * {@linkplain TimeWaits waits for its time to be confirmed}.
  *
  * <p>Until its last part is written, such a turn has changed nothing: its message waits in its object's stall, as a parked
  * turn's does, and its vat takes no other turn. All its effects then go into one small batch. If the leader changes first, or
@@ -35,10 +36,14 @@ public final class HeldTurns {
 
     /** Deletes what the last leader had half written, and has its held turns run again. */
     public void resume() {
-        for (long vat : BlobDraft.discardAll(store)) {
-            continuations.arrive(vat);
-            wake(vat);
-        }
+        BlobDraft.discardAll(store).forEach(this::runAgain);
+    }
+
+    /** The turn may have been an earlier leader's. */
+    void runAgain(long vat) {
+        remove(vat);
+        continuations.arrive(vat);
+        wake(vat);
     }
 
     public boolean isWriting() {
@@ -88,7 +93,9 @@ public final class HeldTurns {
 
     void add(HeldTurn turn) {
         byVat.put(turn.actor.vat(), turn);
-        unwritten.add(turn);
+        if (turn.unwrittenBytes() > 0) {
+            unwritten.add(turn);
+        }
         unwrittenBytes += turn.unwrittenBytes();
         while (unwrittenBytes > mostBytes) {
             writePart();
@@ -102,7 +109,7 @@ public final class HeldTurns {
         return turn != null && turn.unwrittenBytes() == 0 ? turn : null;
     }
 
-    private void wake(long vat) {
+    void wake(long vat) {
         if (vats.has(vat)) {
             vats.wake(vats.edit(vat));
         }

@@ -45,6 +45,7 @@ public final class Turns {
     private final Protocol protocol;
     private final VatMeters meters;
     public final HandOuts handOuts;
+    public final TimeWaits timeWaits;
 
     /** See {@link Delivery#idPrefix}. */
     public final long idPrefix;
@@ -80,6 +81,7 @@ public final class Turns {
         this.protocol = protocol;
         this.meters = meters;
         idPrefix = surroundings.newSecret();
+        timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
@@ -263,6 +265,7 @@ public final class Turns {
         private long pardonedMillis;
         private long stepId = Names.NONE;
         private boolean isHandingOut;
+        private boolean hasReadTime;
         private HandOuts.@Nullable Plan standIns;
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
@@ -335,14 +338,21 @@ public final class Turns {
             }
         }
 
-        /** Whether the turn is parked, or must be held. A host's turn reads too much of its kernel to wait. */
+        /**
+         * Whether the turn is parked, or must be held. A host's turn reads too much of its kernel to wait, and times only how long
+         * things last, which no correction of the time shortens.
+         */
         boolean waits(Turn turn, boolean isSavedMessage) {
-            if (!HeldTurn.isNeeded(turn, store.partBytes()) || Names.isHost(object())) {
+            boolean mayWait = !Names.isHost(object()) && !turn.isParked();
+            boolean awaitsTime = mayWait && hasReadTime && timeWaits.startIfInDoubt(vat, turn);
+            if (!awaitsTime && !(mayWait && HeldTurn.isNeeded(turn, store.partBytes()))) {
                 whenSaved.run();
                 return turn.isParked();
             }
             message = Value.EMPTY;
-            heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
+if (!awaitsTime || !timeWaits.isOverfull()) {
+heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
+}
             return true;
         }
 
@@ -425,6 +435,12 @@ public final class Turns {
         @Override
         public long timeMillis() {
             return protocol.homes.timeOf(vat.id, store.timeMillis());
+        }
+
+        @Override
+        public long readTime() {
+            hasReadTime = true;
+            return timeMillis();
         }
 
         @Override

@@ -31,6 +31,8 @@ public final class Vat {
     @Nullable
     TimerSeal timerSeal;
 
+    TimeWaits.@Nullable Cover timeCover;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;

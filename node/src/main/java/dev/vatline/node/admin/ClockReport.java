@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import java.util.StringJoiner;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Loop;
@@ -10,10 +11,11 @@ import java.util.stream.Stream;
  * How a node's clock and its kernels' times compare with the cluster's time.
  *
  * @param isAgreed whether a majority of clocks have told it the time
+ * @param lacksWitness whether turns have waited for seconds for the time to be confirmed
  * @param errorMillis how far its wall clock is ahead, or behind if negative
  * @param kernels those that it leads
  */
-public record ClockReport(boolean isAgreed, long errorMillis, List<KernelTime> kernels) {
+public record ClockReport(boolean isAgreed, boolean lacksWitness, long errorMillis, List<KernelTime> kernels) {
     /** A kernel's time never goes back, so it can be left ahead, and then runs at half speed. */
     public record KernelTime(int kernel, long aheadMillis) {
         public boolean isAhead() {
@@ -29,7 +31,7 @@ public record ClockReport(boolean isAgreed, long errorMillis, List<KernelTime> k
     /** Of one loop's kernels. */
     public static ClockReport of(ClusterTime time, Loop loop, List<KernelDriver> drivers) {
         return new ClockReport(
-                time.isAgreed(),
+                time.isAgreed(), time.lacksWitness(),
                 time.wallErrorMillis(loop),
                 drivers.stream()
                         .map(driver -> new KernelTime(driver.id(), driver.aheadMillis()))
@@ -41,14 +43,19 @@ public record ClockReport(boolean isAgreed, long errorMillis, List<KernelTime> k
         if (!isAgreed) {
             return "has found no other clock that agrees with its own";
         }
-        return Math.abs(errorMillis) > ClusterTime.TOLERANCE_MILLIS
-                ? "has a clock that is " + ClusterTime.showError(errorMillis)
-                : "";
+        StringJoiner troubles = new StringJoiner(", and ");
+        if (Math.abs(errorMillis) > ClusterTime.TOLERANCE_MILLIS) {
+            troubles.add("has a clock that is " + ClusterTime.showError(errorMillis));
+        }
+        if (lacksWitness) {
+            troubles.add("has no other node to confirm the time, so vats that use now() or set timers wait");
+        }
+        return troubles.toString();
     }
 
     ClockReport plus(ClockReport other) {
         return new ClockReport(
-                isAgreed,
+isAgreed, lacksWitness,
                 errorMillis,
                 Stream.concat(kernels.stream(), other.kernels.stream()).toList());
     }

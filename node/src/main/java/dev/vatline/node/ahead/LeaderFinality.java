@@ -211,6 +211,11 @@ final class LeaderFinality implements Leadership {
     }
 
     @Override
+    public int replaceableSpell() {
+        return log.replaceableSpell();
+    }
+
+    @Override
     public boolean isSpread() {
         return log.isSpread();
     }

@@ -6,7 +6,6 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
-import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
@@ -36,7 +35,6 @@ public final class ClientAcceptor implements Acceptor {
     private final List<LoopClients> loops;
     private final Capacity capacity;
     private final TokenCheck tokens;
-    private final ClockComparison clocks;
     private final Operators operators;
     private final AtomicInteger connected = new AtomicInteger();
     private final Map<String, Integer> spareByToken = new ConcurrentHashMap<>();
@@ -46,13 +44,11 @@ public final class ClientAcceptor implements Acceptor {
             List<LoopClients> loops,
             Capacity capacity,
             TokenCheck tokens,
-            ClockComparison clocks,
             Operators operators) {
         this.self = self;
         this.loops = loops;
         this.capacity = capacity;
         this.tokens = tokens;
-        this.clocks = clocks;
         this.operators = operators;
     }
 
@@ -77,10 +73,6 @@ public final class ClientAcceptor implements Acceptor {
         connection.moveTo(
                 first.loop, new ClientPort(this, self, first, connection, token, isSpare, version).welcome(mapVersion));
         connection.admit();
-    }
-
-    ClockComparison clocks() {
-        return clocks;
     }
 
     FromNode.Pong pong() {

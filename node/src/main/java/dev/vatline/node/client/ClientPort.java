@@ -277,7 +277,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                 redirect(ClusterMap.NOBODY);
             } else if (stage instanceof Waiting) {
                 owner.ports.add(this);
-                acceptor.clocks().admit(owner.loop, () -> join(host));
+                join(host);
             }
         });
         connection.moveTo(owner.loop, this);

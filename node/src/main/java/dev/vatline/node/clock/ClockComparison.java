@@ -30,9 +30,6 @@ public final class ClockComparison {
     private static final long ROUND_MILLIS = 3_000;
     private static final long PERIOD_MILLIS = 10_000;
 
-    /** How often a question is repeated while a kernel waits for the answer. */
-    private static final long URGENT_MILLIS = 200;
-
     /** With this many, one wrong clock is outvoted. */
     private static final int LEAST_PEERS = 2;
 
@@ -49,6 +46,10 @@ public final class ClockComparison {
             Set<Integer> peers,
             Map<Integer, ClockReading> answers,
             Map<Integer, ClockReading> agreedTimes) {
+        boolean awaits(int peer) {
+            return peers.contains(peer) && !answers.containsKey(peer);
+        }
+
         List<ClockReading> readings() {
             List<ClockReading> readings = new ArrayList<>(answers.values());
             readings.add(new ClockReading(ownMillis, ownMillis));
@@ -61,13 +62,17 @@ public final class ClockComparison {
     private final Channels channels;
     private final ClusterTime time;
     private final Runnable whenKnown;
-    private final SleepCheck sleepCheck;
+    private final Confirmations confirmations;
     private Set<Integer> peers = Set.of();
+    private Set<Integer> witnesses = Set.of();
     private @Nullable Round round;
     private long nextRoundMillis = Long.MIN_VALUE;
     private long ownMillis;
     private long jumpedMillis;
-    private long askedMillis;
+
+    /** The offset that this machine's clock had in the last round that was decided. */
+    private long comparedMillis;
+
     private boolean isOwnWrong;
     private boolean hasWarned;
     private boolean isStopped;
@@ -79,11 +84,12 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
-        sleepCheck = new SleepCheck(loop, () -> peers.forEach(this::ask));
+        confirmations = new Confirmations(loop, this::askWitnesses);
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
-        time.setChecker(sinceMillis -> loop.execute(() -> check(sinceMillis)));
+        comparedMillis = ownMillis;
+        time.setConfirmer(then -> loop.execute(() -> confirmations.request(then)));
     }
 
     public void start() {
@@ -94,36 +100,20 @@ public final class ClockComparison {
         isStopped = true;
     }
 
-    /** Runs {@code then} on the calling loop, once a sleep that this machine has not noticed would have shown. Any loop may ask. */
-    public void admit(Loop caller, Runnable then) {
-        if (time.replicas() > 1) {
-            then.run();
-            return;
-        }
-        loop.execute(() -> {
-            if (peers.isEmpty()) {
-                caller.execute(then);
-            } else {
-                sleepCheck.hold(() -> caller.execute(then));
-            }
-        });
-    }
-
     public void received(Sender sender, PeerMessage.OfClocks message) {
         switch (message) {
-            case PeerMessage.AskTime(long askedMillis) -> {
-                long agreedMillis = time.isAgreed() ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
-                sender.reply(new PeerMessage.TellTime(askedMillis, loop.wallMillis(), agreedMillis));
+            case PeerMessage.AskTime(long askedMillis, long requests) -> {
+                // A clock that has just jumped ahead may mean that this machine has slept too.
+                boolean isSure = time.isAgreed()
+                        && ClusterTime.wallOffsetMillis(loop) - Math.max(comparedMillis, time.offsetMillis()) <= ClusterTime.TOLERANCE_MILLIS;
+                long agreedMillis = isSure ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
+                sender.reply(new PeerMessage.TellTime(askedMillis, requests, loop.wallMillis(), agreedMillis));
                 // The asker may have started just now, after this node's own question was lost.
                 if (!time.isAgreed()) {
                     askAgain(sender.node());
                 }
             }
-            case PeerMessage.TellTime answer -> {
-                count(sender.node(), answer);
-                time.heard(loop, sender.node(), answer.wallMillis());
-                sleepCheck.answered(answer.askedMillis());
-            }
+            case PeerMessage.TellTime answer -> take(sender.node(), answer);
         }
     }
 
@@ -137,25 +127,19 @@ public final class ClockComparison {
         logOwnClock();
     }
 
-    /** A kernel waits for a round that begins no earlier than this, and after any jump of this machine's clock. */
-    private void check(long sinceMillis) {
+    private void askWitnesses() {
         if (isStopped) {
             return;
         }
-        Round before = round;
-        if (before == null
-                || before.askedMillis < sinceMillis
-                || ClusterTime.wallOffsetMillis(loop) - before.ownMillis > ClusterTime.TOLERANCE_MILLIS) {
-            nextRoundMillis = Long.MIN_VALUE;
-        }
-        boolean hasBegun = advance();
-        if (hasBegun || loop.elapsedMillis() - askedMillis >= URGENT_MILLIS) {
-            askAll();
+        advance();
+        witnesses.forEach(this::ask);
+        if (time.isAlone() && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
+            confirmations.grantUpTo(confirmations.count());
         }
     }
 
-    /** Ends and begins rounds as they fall due, and returns whether it began one. */
-    private boolean advance() {
+    /** Ends and begins rounds as they fall due. */
+    private void advance() {
         long nowMillis = loop.elapsedMillis();
         long lastOwnMillis = ownMillis;
         ownMillis = ClusterTime.wallOffsetMillis(loop);
@@ -168,16 +152,15 @@ public final class ClockComparison {
             round = null;
             conclude(ending);
         }
-        boolean begins =
-                self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && !time.isAgreed()));
-        if (begins) {
+        long waitedMillis = confirmations.longestWaitMillis();
+        time.setLacksWitness(waitedMillis >= ROUND_MILLIS);
+        boolean isUrgent = !time.isAgreed() || waitedMillis >= Confirmations.ASK_AGAIN_MILLIS;
+        if (self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && isUrgent))) {
             begin(nowMillis);
         }
-        return begins;
     }
 
     private void askAll() {
-        askedMillis = loop.elapsedMillis();
         if (round != null) {
             round.peers.forEach(this::askAgain);
         }
@@ -188,54 +171,64 @@ public final class ClockComparison {
         peers = ClockPeers.of(
                 self.id(),
                 self.charter(),
-                time.isAgreed() ? LEAST_PEERS : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
+                time.isAgreed() && !time.lacksWitness() ? LEAST_PEERS : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
+        witnesses = ClockPeers.withNeighbour(self.id(), self.charter(), peers);
+        time.setAlone(peers.isEmpty());
         round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
         long doubtMillis = Math.min(LONE_JUMP_MILLIS, Math.abs(ownMillis - time.offsetMillis()));
         if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= doubtMillis)) {
             set(ownMillis);
-            time.checked(nowMillis, ownMillis);
         }
     }
 
     private void askAgain(int peer) {
-        if (round != null && round.peers.contains(peer) && !round.answers.containsKey(peer)) {
+        if (round != null && round.awaits(peer)) {
             ask(peer);
         }
     }
 
     private void ask(int peer) {
-        channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis()), true);
+        channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis(), confirmations.count()), true);
     }
 
-    private void count(int peer, PeerMessage.TellTime answer) {
+    private void take(int peer, PeerMessage.TellTime answer) {
         long nowMillis = loop.elapsedMillis();
-        Round open = round;
-        if (open == null
-                || !open.peers.contains(peer)
-                || answer.askedMillis() < open.askedMillis
-                || nowMillis - answer.askedMillis() > ROUND_MILLIS) {
+        if (nowMillis - answer.askedMillis() > ROUND_MILLIS) {
             return;
         }
-        open.answers.put(peer, ClockReading.of(answer.wallMillis(), answer.askedMillis(), nowMillis));
+        ClockReading wall = ClockReading.of(answer.wallMillis(), answer.askedMillis(), nowMillis);
+        ClockReading agreed = answer.agreedMillis() == PeerMessage.TellTime.NOT_AGREED
+                ? null
+                : ClockReading.of(answer.agreedMillis(), answer.askedMillis(), nowMillis);
+        if (round != null && round.awaits(peer) && answer.askedMillis() >= round.askedMillis) {
+            count(round, peer, wall, agreed);
+        }
+        if (bearsOut(wall, agreed)) {
+            confirmations.grantUpTo(answer.requests());
+            time.setLacksWitness(false);
+        }
+    }
+
+    private void count(Round open, int peer, ClockReading wall, @Nullable ClockReading agreed) {
+        open.answers.put(peer, wall);
         Optional<ClockMajority> majority = ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1));
         majority.ifPresent(this::follow);
-        if (answer.agreedMillis() != PeerMessage.TellTime.NOT_AGREED) {
-            // A majority has stood behind the peer's time, and some of its clocks may be down now.
-            ClockReading agreed = ClockReading.of(answer.agreedMillis(), answer.askedMillis(), nowMillis);
+        if (agreed != null) {
+            // A majority has stood behind the peer's time, and some of its clocks may be down now. But it may have slept since.
             open.agreedTimes.put(peer, agreed);
-            if (!time.isAgreed()) {
+            if (!time.isAgreed() && ownMillis - agreed.mostMillis() <= ClusterTime.TOLERANCE_MILLIS) {
                 set(agreed.choose(ownMillis));
             }
         }
-        if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(open, peer)) {
+        if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(wall, agreed)) {
             catchUpIf(majority.isEmpty(), open);
-            time.checked(open.askedMillis, open.ownMillis);
+            comparedMillis = open.ownMillis;
         }
     }
 
     /** Whether a peer's answer shows that this node has not slept. One on the same machine may have slept with it. */
-    private boolean bearsOut(Round open, int peer) {
-        return isNotAhead(open.agreedTimes.get(peer)) && (isNotAhead(open.answers.get(peer)) || !isOwnClockOff());
+    private boolean bearsOut(@Nullable ClockReading wall, @Nullable ClockReading agreed) {
+        return isNotAhead(agreed) && (isNotAhead(wall) || !isOwnClockOff());
     }
 
     private boolean isNotAhead(@Nullable ClockReading reading) {
@@ -247,7 +240,7 @@ public final class ClockComparison {
      * stood behind. If one does, that majority may be another region's wrong clocks.
      */
     private void catchUpIf(boolean isUndecided, Round ended) {
-        boolean mayHaveSlept = isUndecided && ended.answers.keySet().stream().noneMatch(peer -> bearsOut(ended, peer));
+        boolean mayHaveSlept = isUndecided && ended.answers.keySet().stream().noneMatch(peer -> bearsOut(ended.answers.get(peer), ended.agreedTimes.get(peer)));
         for (ClockReading agreed : ended.agreedTimes.values()) {
             if (mayHaveSlept && !isNotAhead(agreed)) {
                 set(agreed.choose(ownMillis));
@@ -272,11 +265,8 @@ public final class ClockComparison {
             LOG.warn("No other clock agrees with this machine's, so its kernels wait: {}", String.join(", ", others));
             hasWarned = true;
         }
-        if (ended.answers.isEmpty()) {
-            sleepCheck.nobodyAnswers();
-        }
         catchUpIf(majority.isEmpty(), ended);
-        time.checked(ended.askedMillis, ended.ownMillis);
+        comparedMillis = ended.ownMillis;
     }
 
     private void follow(ClockMajority majority) {

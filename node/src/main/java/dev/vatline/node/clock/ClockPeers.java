@@ -1,5 +1,7 @@
 package dev.vatline.node.clock;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -22,16 +24,31 @@ final class ClockPeers {
                 .filter(holders -> holders.contains(self))
                 .forEach(peers::addAll);
         peers.removeIf(node -> node == self || members.get(node).standing() == Standing.REMOVED);
-        if (peers.size() < least) {
-            String region = members.get(self).region();
-            peers.addAll(charter.map().members().stream()
-                    .filter(node -> node.id() != self && !peers.contains(node.id()))
-                    .sorted(Comparator.comparing((Member node) -> !node.region().equals(region))
-                            .thenComparingInt(node -> Math.floorMod(node.id() - self, members.size())))
-                    .limit((long) least - peers.size())
-                    .map(Member::id)
-                    .toList());
-        }
+        peers.addAll(others(self, charter)
+                .map(Member::id)
+                .filter(node -> !peers.contains(node))
+                .limit(Math.max(0, least - peers.size()))
+                .toList());
         return peers;
+    }
+
+    /** Those that it asks to confirm the time. Turns wait for the first answer, so one is in its own region if any is. */
+    static Set<Integer> withNeighbour(int self, Charter charter, Set<Integer> peers) {
+        List<Member> members = charter.map().nodes();
+        Predicate<Member> isNear = node -> node.region().equals(members.get(self).region());
+        Set<Integer> all = new TreeSet<>(peers);
+        if (peers.stream().map(members::get).noneMatch(isNear)) {
+            others(self, charter).limit(1).filter(isNear).forEach(node -> all.add(node.id()));
+        }
+        return all;
+    }
+
+    private static Stream<Member> others(int self, Charter charter) {
+        List<Member> members = charter.map().nodes();
+        String region = members.get(self).region();
+        return charter.map().members().stream()
+                .filter(node -> node.id() != self)
+                .sorted(Comparator.comparing((Member node) -> !node.region().equals(region))
+                        .thenComparingInt(node -> Math.floorMod(node.id() - self, members.size())));
     }
 }

@@ -3,9 +3,7 @@ package dev.vatline.node.clock;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** What time it is, as far as this node knows. {@link ClockComparison} sets it, and any loop may read it. */
 public final class ClusterTime {
@@ -14,58 +12,13 @@ public final class ClusterTime {
 
     private volatile long offsetMillis;
     private volatile boolean isAgreed;
-
-    /** The offsets of the other nodes' clocks that are ahead of the time, so that a wrong one raises a doubt only once. */
-    private final Map<Integer, Long> clocksAhead = new ConcurrentHashMap<>();
-
-    /** When another node's clock last suggested that this machine had slept. */
-    private volatile long doubtedMillis = Long.MIN_VALUE;
-
-    /** The last comparison of clocks that has ended. */
-    private volatile Check check;
-
-    private volatile LongConsumer checker = _ -> {};
+    private volatile boolean isAlone;
+    private volatile boolean lacksWitness;
+    private volatile Consumer<Runnable> confirmer = _ -> {};
     private volatile int replicas;
-
-    /**
-     * @param sinceMillis when it began, in elapsed time
-     * @param ownMillis the offset that this machine's clock had then
-     */
-    private record Check(long sinceMillis, long ownMillis) {}
 
     public ClusterTime(Loop loop) {
         offsetMillis = wallOffsetMillis(loop);
-        check = new Check(Long.MIN_VALUE, offsetMillis);
-    }
-
-    /**
-     * Whether clocks have been compared since a moment in elapsed time, and since any clock last jumped ahead, as it does
-     * after a sleep. If not, the time may be far behind, and this has them compared.
-     */
-    public boolean isChecked(Loop loop, long sinceMillis) {
-        Check last = check;
-        long ownMillis = wallOffsetMillis(loop);
-        boolean hasJumped = ownMillis - Math.max(last.ownMillis, offsetMillis) > TOLERANCE_MILLIS;
-        long neededMillis = Math.max(sinceMillis, doubtedMillis);
-        if (hasJumped || last.sinceMillis < neededMillis) {
-            checker.accept(neededMillis);
-            return false;
-        }
-        return true;
-    }
-
-    /** Takes what another node's wall clock read a moment ago. If that has jumped ahead, single replicas wait for a comparison. */
-    public void heard(Loop loop, int node, long wallMillis) {
-        if (replicas > 1) {
-            return;
-        }
-        long theirMillis = wallMillis - loop.elapsedMillis();
-        if (theirMillis - offsetMillis <= TOLERANCE_MILLIS) {
-            clocksAhead.remove(node);
-        } else if (theirMillis - clocksAhead.getOrDefault(node, offsetMillis) > TOLERANCE_MILLIS) {
-            doubtedMillis = loop.elapsedMillis();
-            clocksAhead.put(node, theirMillis);
-        }
     }
 
     /** Since the epoch. It steps, either way, only when a majority of clocks say so. */
@@ -99,9 +52,31 @@ public final class ClusterTime {
         return offsetMillis;
     }
 
-    /** Any loop may call {@code newChecker}, with the moment that a check must not begin before. */
-    void setChecker(LongConsumer newChecker) {
-        checker = newChecker;
+    /** Whether a confirmation has been awaited for seconds. */
+    public boolean lacksWitness() {
+        return lacksWitness;
+    }
+
+    void setLacksWitness(boolean lacks) {
+        lacksWitness = lacks;
+    }
+
+    /** Runs {@code then}, on some loop, once a peer has borne the time out after this moment. */
+    void confirm(Runnable then) {
+        confirmer.accept(then);
+    }
+
+    void setConfirmer(Consumer<Runnable> newConfirmer) {
+        confirmer = newConfirmer;
+    }
+
+    /** Whether the cluster has no other node. */
+    boolean isAlone() {
+        return isAlone;
+    }
+
+    void setAlone(boolean alone) {
+        isAlone = alone;
     }
 
     /** How many replicas a kernel has. */
@@ -111,11 +86,6 @@ public final class ClusterTime {
 
     void setReplicas(int newReplicas) {
         replicas = newReplicas;
-    }
-
-    /** Follows any {@link #set} that the check has led to. */
-    void checked(long sinceMillis, long ownMillis) {
-        check = new Check(sinceMillis, ownMillis);
     }
 
     void set(long newOffsetMillis) {

@@ -40,7 +40,6 @@ public final class KernelDriver {
     private static final int STEP_BUDGET = 4096;
 
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
-    private static final long TIME_POLL_NANOS = 2_000_000;
 
     /** The cluster's time can jump, so no sleep is longer. */
     private static final long MAX_SLEEP_MILLIS = 1_000;
@@ -106,7 +105,6 @@ public final class KernelDriver {
 
     private boolean isStepQueued;
     private boolean isWaitingForLog;
-    private boolean isWaitingForTime;
     private boolean mustConfirm;
     private boolean isStopped;
     private Loop.@Nullable Timer alarm;
@@ -126,10 +124,10 @@ public final class KernelDriver {
         this.kernel = kernel;
         this.leadership = leadership;
         this.loop = loop;
-        clock = new KernelClock(time, loop);
+        clock = new KernelClock(time, loop, leadership::replaceableSpell, this::queueStep);
         this.outlet = outlet;
         this.recorder = recorder;
-        pressure = new LoopPressure(loop, leadership, kernel, clients);
+        pressure = new LoopPressure(loop, leadership, kernel, clients, clock);
 
         kernel.observe(recorder);
         kernel.heed(pressure);
@@ -157,7 +155,7 @@ public final class KernelDriver {
 
     /** Whether no step is due and nothing is waiting to commit. */
     public boolean isIdle() {
-        return !isStepQueued && !isWaitingForLog && !isWaitingForTime && !gathering.isCommitting();
+        return !isStepQueued && !isWaitingForLog && !clock.isAwaited() && !gathering.isCommitting();
     }
 
     /** Whether clients' packets can be taken. Those of links always are, since no seal means no new grants. */
@@ -173,11 +171,6 @@ public final class KernelDriver {
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet, boolean isFinal) {
         take(packet, isFinal ? _ -> kernel.receive(peer, packet) : _ -> kernel.receiveEarly(peer, packet));
-    }
-
-    /** Takes the time at which another node sent a packet, before the packet itself. */
-    public void heardTime(int node, long wallMillis) {
-        clock.heard(node, wallMillis);
     }
 
     public void routeChanged(int peer) {
@@ -330,10 +323,9 @@ public final class KernelDriver {
     }
 
     private void advance() {
-        isWaitingForTime = !clock.isChecked();
         clock.tell(kernel);
         gathering.interrupted(pressure.timer.start(loop.steadyNanos()));
-        boolean hasMoreWork = !isWaitingForTime && kernel.work(STEP_BUDGET);
+        boolean hasMoreWork = kernel.work(STEP_BUDGET);
         pressure.timer.stop(loop.steadyNanos(), hasMoreWork);
         boolean isFull =
                 pressure.portion.isSpent() || pressure.clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
@@ -351,8 +343,6 @@ public final class KernelDriver {
         hasMoreWork |= !heldBack.isEmpty() && hasRoom() && resumeClients();
         if (hasMoreWork) {
             queueStep();
-        } else if (isWaitingForTime) {
-            wakeWithin(TIME_POLL_NANOS);
         } else if (!isWaitingForLog) {
             long dueMillis = heldBack.isEmpty() ? kernel.millisUntilDue() : 0;
             if (dueMillis != Long.MAX_VALUE) {

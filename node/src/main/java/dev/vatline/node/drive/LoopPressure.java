@@ -1,5 +1,6 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
@@ -34,6 +35,7 @@ final class LoopPressure implements Pressure {
     private final BooleanSupplier isLogOrLinkStrained;
 
     private final Leadership leadership;
+    private final TimeWitness witness;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -44,13 +46,19 @@ final class LoopPressure implements Pressure {
     /** Present while nothing may go to clients. */
     private @Nullable List<Runnable> withheld;
 
-    LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
+    LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients, TimeWitness witness) {
+        this.witness = witness;
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;
         isLinkBehind = kernel::isLinkBehind;
         isLogOrLinkStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
         this.leadership = leadership;
         this.clients = clients;
+    }
+
+    @Override
+    public TimeWitness timeWitness() {
+        return witness;
     }
 
     boolean admitsLargePacket() {

@@ -116,7 +116,6 @@ public sealed interface PeerMessage {
      * @param term of the sender's leadership, so that every packet tells where to answer
      * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
      * @param stamp the backup for which the sender has just cut, or zero
-     * @param sentMillis by the sender's wall clock, which shows a single replica that its machine has slept. Zero for other kernels.
      * @param earlyBatch the number of the batch that made it, if that was not yet final
      * @param causes what such a batch depends on, encoded
      */
@@ -127,7 +126,6 @@ public sealed interface PeerMessage {
             long serial,
             boolean isCopy,
             long stamp,
-            long sentMillis,
             long earlyBatch,
             byte[] causes,
             byte[] packet)
@@ -136,12 +134,12 @@ public sealed interface PeerMessage {
         static final byte[] NO_CAUSES = {};
 
         public LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet) {
-            this(group, from, term, serial, isCopy, stamp, 0, FINAL, NO_CAUSES, packet);
+            this(group, from, term, serial, isCopy, stamp, FINAL, NO_CAUSES, packet);
         }
 
         LinkPacket withSerial(long other, boolean isSecondCopy) {
             return new LinkPacket(
-                    group, from, term, other, isSecondCopy, stamp, sentMillis, earlyBatch, causes, packet);
+                    group, from, term, other, isSecondCopy, stamp, earlyBatch, causes, packet);
         }
 
         private static LinkPacket read(Decoder in) {
@@ -151,10 +149,9 @@ public sealed interface PeerMessage {
             long serial = in.number();
             boolean isCopy = in.flag();
             long stamp = in.number();
-            long sentMillis = in.number();
             long earlyBatch = in.amount();
             byte[] causes = earlyBatch == FINAL ? NO_CAUSES : in.bytes();
-            return new LinkPacket(group, from, term, serial, isCopy, stamp, sentMillis, earlyBatch, causes, in.bytes());
+            return new LinkPacket(group, from, term, serial, isCopy, stamp, earlyBatch, causes, in.bytes());
         }
     }
 
@@ -271,11 +268,11 @@ public sealed interface PeerMessage {
     /** For comparing clocks. */
     sealed interface OfClocks extends ForNode {}
 
-    /** The answer repeats the asker's elapsed time. */
-    record AskTime(long askedMillis) implements OfClocks {}
+    /** The answer repeats the asker's elapsed time, and how many confirmations its kernels had asked for. */
+    record AskTime(long askedMillis, long requests) implements OfClocks {}
 
     /** The sender's wall clock, and the time that a majority of clocks have given it. */
-    record TellTime(long askedMillis, long wallMillis, long agreedMillis) implements OfClocks {
+    record TellTime(long askedMillis, long requests, long wallMillis, long agreedMillis) implements OfClocks {
         public static final long NOT_AGREED = 0;
     }
 
@@ -301,7 +298,7 @@ public sealed interface PeerMessage {
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
-                out.number(link.sentMillis).number(link.earlyBatch);
+                out.number(link.earlyBatch);
                 if (link.earlyBatch != LinkPacket.FINAL) {
                     out.bytes(link.causes);
                 }

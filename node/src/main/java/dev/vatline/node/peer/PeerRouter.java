@@ -120,9 +120,8 @@ public final class PeerRouter implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        long sentMillis = self.charter().layout().replicas() == 1 ? loop.wallMillis() : 0;
         LinkPacket packet =
-                new LinkPacket(to, from, term, serial, false, stamp, sentMillis, earlyBatch, causes, output.packet());
+                new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, causes, output.packet());
         if (routes.send(to, packet, output.awaited())) {
             copies.offer(leader, packet);
         }

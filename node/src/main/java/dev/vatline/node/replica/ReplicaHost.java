@@ -208,10 +208,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
             case PeerMessage.OfTestaments word -> ahead.take(sender, word);
             case PeerMessage.LinkPacket link
-            when driver != null -> {
-                driver.heardTime(sender.node(), link.sentMillis());
-                admit(sender, link);
-            }
+            when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
             }

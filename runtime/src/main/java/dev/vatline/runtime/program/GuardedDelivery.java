@@ -175,6 +175,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public long readTime() {
+        return kernel.readTime();
+    }
+
+    @Override
     public long timeMillis() {
         return kernel.timeMillis();
     }

@@ -47,7 +47,7 @@ final class TurnServices extends CurrentTurn {
 
     @Override
     public Instant now() {
-        return Instant.ofEpochMilli(delivery.timeMillis());
+        return Instant.ofEpochMilli(delivery.readTime());
     }
 
     @Override

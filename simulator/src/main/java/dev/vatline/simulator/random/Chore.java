@@ -32,5 +32,7 @@ public enum Chore {
     /** Moves every vat from kernel to kernel, as often as it can. */
     MOVE_VATS,
     /** Puts most vats in one region and spares it most chance faults, so that its kernels run far ahead on each other. */
-    GATHER
+    GATHER,
+    /** Suspends a node's virtual machine, or steps all clocks ahead in turn, and then asks every vat for the time. */
+    DISTURB_CLOCKS
 }

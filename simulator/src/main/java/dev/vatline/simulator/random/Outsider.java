@@ -283,7 +283,12 @@ final class Outsider extends ApiVoice {
         }
 
         @Override
-        public Promise<Void> knock() {
+    public Promise<Long> time() {
+        return Promise.of(timeMillis());
+    }
+
+    @Override
+    public Promise<Void> knock() {
             return Promise.done();
         }
 

@@ -28,6 +28,9 @@ interface Performer extends Remote {
     /** Does nothing, and leaves nothing in the history. */
     Promise<Void> knock();
 
+    /** What its vat takes the time to be, in milliseconds. */
+    Promise<Long> time();
+
     /** Sends each of the others an empty message, which opens the connections to them. */
     void greet(List<Performer> others);
 }

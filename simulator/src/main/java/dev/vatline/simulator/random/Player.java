@@ -59,6 +59,11 @@ final class Player extends Durable<Cues> implements Performer, Cues {
     }
 
     @Override
+    public Promise<Long> time() {
+        return Promise.of(now().toEpochMilli());
+    }
+
+    @Override
     public Promise<Void> knock() {
         return Promise.done();
     }

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.random;
 
+import java.lang.reflect.Proxy;
+import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
@@ -48,7 +51,7 @@ public final class RandomRun {
     private static final Duration UNMOUNTED_FOR = Duration.ofSeconds(5);
 
     /** Clocks agree within a second, and a reading of one can take three. */
-    private static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
+    static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
 
     private final Setting setting;
     private final Recorder recorder;
@@ -111,6 +114,9 @@ public final class RandomRun {
         }
         world.run(Duration.ofMillis(
                 dice.nextLong(setting.chores().contains(Chore.ABANDON) ? spanMillis / 2 + 100 : spanMillis + 200)));
+        if (setting.chores().contains(Chore.DISTURB_CLOCKS)) {
+            new ClockDisturbance(world, setting, recorder, director.client).play();
+        }
         int doomed = dice.nextInt(setting.vats());
         if (!isSturdy(doomed)) {
             recorder.add(new Step("director", 0, new Event.Ended("v" + doomed)));
@@ -186,17 +192,28 @@ public final class RandomRun {
     /** Small jumps can hit a majority of the clocks, and then kernels follow them. */
     private World start(Plan plan) {
         Duration slack = CLOCK_SLACK.plusMillis(
-                setting.faults().contains(Fault.CLOCK_JUMP) ? FaultSchedule.MAX_CLOCK_JUMP_MILLIS : 0);
+                setting.faults().contains(Fault.CLOCK_JUMP) || setting.chores().contains(Chore.DISTURB_CLOCKS) ? FaultSchedule.MAX_CLOCK_JUMP_MILLIS : 0);
         AtomicReference<@Nullable World> started = new AtomicReference<>();
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
+                    kernel = setting.isTimed() ? withInstantWitness(kernel) : kernel;
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
                 .start();
         started.set(world);
         return world;
+    }
+
+    /** In a timed run a confirmation of the time takes no time, like a commit. */
+    private static Kernel withInstantWitness(Kernel kernel) {
+        return Interposed.around(Kernel.class, kernel, "heed", heeded -> new Object[] {
+            Proxy.newProxyInstance(
+                    Pressure.class.getClassLoader(),
+                    new Class<?>[] {Pressure.class},
+                    (_, method, arguments) -> method.getReturnType() == TimeWitness.class ? TimeWitness.NONE : method.invoke(heeded[0], arguments))
+        });
     }
 
     /** The turns before the cut and those of the restored cluster must make one right history. */

@@ -70,7 +70,7 @@ class ClocksTest {
         world.node("east-2").crash();
         world.node("east-0").restart();
         world.run(Duration.ofSeconds(5));
-        assertThat(health().problems()).contains("east-0 has a clock that is 48h " + (days > 0 ? "ahead" : "behind"));
+        assertThat(health().problems()).contains(days > 0 ? "east-0 has found no other clock that agrees with its own" : "east-0 has a clock that is 48h behind");
 
         world.node("east-2").restart();
         world.run(Duration.ofSeconds(30));
@@ -229,22 +229,101 @@ class ClocksTest {
     }
 
     @Test
-    void newClientsDoNotWaitForPeersThatAreKnownToBeDown() {
+    void withNoPeerInReachOnlyVatsThatUseTimeWait() {
         start(threeNodes().replicas(1));
+        Desk other = client.await(client.create("other", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
         world.node("east-1").losePower();
         world.node("east-2").losePower();
-        world.run(Duration.ofSeconds(15));
+        Promise<Instant> time = other.time();
+        other.remind("a minute", Duration.ofMinutes(1));
+        world.run(Duration.ofMinutes(2));
         long startNanos = world.nowNanos();
         for (int i = 0; i < 10; i++) {
             world.network().reset(world.hosts().getLast(), world.node("east-0").host());
-            assertUndisturbed();
+            client.await(pay());
+            assertThat(notes()).containsExactly("paid");
         }
 
         assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(3));
+        assertThat(time.isSettled()).isFalse();
+        assertThat(health().problems())
+                .contains("east-0 has no other node to confirm the time, so vats that use now() or set timers wait");
+
+        Instant healed = world.now();
+        world.node("east-2").restart();
+        assertThat(client.await(time)).isAfter(healed);
+        assertThat(client.await(other.notes())).isEmpty();
+        assertThat(health().problems()).noneMatch(problem -> problem.contains("confirm the time"));
     }
 
     @Test
-    @ExpectedToFail("only a round trip to another node for every call could show that")
+    void aTurnThatAwaitsItsTimeRunsAfterARestart() {
+        start(threeNodes().replicas(1));
+        world.node("east-1").losePower();
+        world.node("east-2").losePower();
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofSeconds(5));
+        world.node("east-0").losePower();
+        Instant healed = world.now();
+        world.heal();
+
+        assertThat(client.await(time)).isAfter(healed);
+    }
+
+    /** The only peer is in another region. */
+    @Test
+    void oneRoundTripConfirmsTheTimeForManyCalls() {
+        start(World.plan().regions("east", "west").nodesPerRegion(1).replicas(1));
+        world.settle();
+        long startNanos = world.nowNanos();
+        client.await(desk.time());
+        long oneCallNanos = world.nowNanos() - startNanos;
+
+        Stream.generate(desk::time).limit(200).toList().forEach(client::await);
+
+        assertThat(world.nowNanos() - startNanos).isLessThan(4 * oneCallNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aNodeThatStartsDoesNotTakeItsTimeFromOneThatWasSuspended(int replicas) {
+        start(threeNodes().replicas(replicas));
+        world.node("east-1").losePower();
+        world.node("east-2").losePower();
+        suspendTheFirstNode();
+        Instant woke = world.now().plus(TWO_DAYS);
+        world.node("east-1").restart();
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofSeconds(20));
+        world.node("east-2").restart();
+
+        assertThat(client.await(time)).isAfter(woke);
+    }
+
+    @Test
+    void aLeaderThatWasSuspendedWhileNobodyCouldReplaceItSeesTheTrueTime() {
+        start(threeNodes());
+        world.node("east-2").losePower();
+        world.run(Duration.ofSeconds(2));
+        world.suspend(world.leaderOf(0), TWO_DAYS);
+
+        assertLastsItsTime(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail("it had no cause to ask, and only a round trip before every turn that uses time could show that")
+    void aLeaderThatWasSuspendedJustAsAFollowerWasLostSeesTheTrueTime() {
+        start(threeNodes());
+        world.run(Duration.ofSeconds(2));
+        assertOnTime();
+        world.run(Duration.ofSeconds(5));
+        world.node("east-2").losePower();
+        world.suspend(world.leaderOf(0), TWO_DAYS);
+
+        assertLastsItsTime(Duration.ZERO);
+    }
+
+    @Test
     void aCallOnAConnectionThatOutlastedASuspensionSeesTheTrueTime() {
         start(threeNodes().replicas(1));
         world.run(Duration.ofSeconds(11));
@@ -291,10 +370,10 @@ class ClocksTest {
         assertThat(notes()).containsOnlyOnce("paid again");
     }
 
-    @Test
-    @ExpectedToFail("the leader's clock was outvoted, and it learns of the others' jumps only at its next comparison")
-    void aTimerThatIsSetJustAfterClocksHaveJumpedInTurnLastsItsTime() {
-        start(threeNodes());
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aTimerThatIsSetJustAfterClocksHaveJumpedInTurnLastsItsTime(int replicas) {
+        start(threeNodes().replicas(replicas));
         stepTheLeadersClockAndThenTheOthers();
 
         assertLastsItsTime(TWO_DAYS);

@@ -63,6 +63,12 @@ class RandomRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsThroughSleepsAndClocksThatAreSteppedInTurn() {
+        Tally tally = Tally.of(1, 16, Runtime.getRuntime().availableProcessors(), seed -> RandomRun.of(Setting.disturbingClocks(seed)), _ -> {});
+        assertThat(tally.examples()).isEmpty();
+    }
+
+    @Test
     void aRunIsNotJudgedWhileAClientReconnects() {
         assertThat(run(31_092_068).failed()).isFalse();
     }

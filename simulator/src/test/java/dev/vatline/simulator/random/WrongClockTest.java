@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.clock.KernelClock;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WrongClockTest {
+    /** Runs a seed inside a copy of the project. */
+    public static final class Disturbed implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(Setting.disturbingClocks(seed)).symptom();
+        }
+    }
+
+    @Test
+    void randomRunsCatchAKernelThatNeverDoubtsItsTime() throws ReflectiveOperationException {
+        LongFunction<String> symptom = new Ablation(KernelClock.class.getName(), "ask", code -> code.lconst_0().lreturn()).copyOf(Disturbed.class);
+
+        assertThat(LongStream.rangeClosed(1, 100).mapToObj(symptom).anyMatch(it -> it.startsWith("TIME"))).isTrue();
+    }
+
     @Test
     void randomRunsCatchAKernelThatGoesByItsLeadersClock() throws ReflectiveOperationException {
         Ablation trusting = new Ablation(
