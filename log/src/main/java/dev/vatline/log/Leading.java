@@ -111,7 +111,7 @@ final class Leading implements Leadership, Rows {
     void tick() {
         List<Integer> voters = writer.log().members().voters();
         long answering = leader.followers().stream()
-                .filter(follower -> !follower.isSilent() && voters.contains(follower.member()))
+                .filter(follower -> follower.syncedIndex() > 0 && !follower.isSilent() && voters.contains(follower.member()))
                 .count();
         isReplaceable = answering > voters.size() / 2;
         spell += isReplaceable ? 0 : 1;

@@ -69,6 +69,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aNewLeaderDoesNotCountOnAFollowerThatItHasNeverHeard() {
+        assertThat(RandomRun.of(Setting.disturbingClocks(134)).failed()).isFalse();
+    }
+
+    @Test
     void aRunIsNotJudgedWhileAClientReconnects() {
         assertThat(run(31_092_068).failed()).isFalse();
     }
