@@ -94,3 +94,13 @@ own loader gives the same answer in a client, a test and each version of a progr
 Saving lines with the turn would make them exact, and would put every line through three disks. A failed turn, which matters most, saves nothing.
 So they stay in each node's memory and its own log. The limit is applied before a line is formatted, so a flood of failures prints few stacks.
 A `Failure` still carries only its first line: it is saved, and it crosses to other programs and to browsers.
+
+## Programs of earlier releases
+
+At first they went on running unchecked, so that no upgrade would stop a working program. A saved folder then gave the id 1 twice, from a library's static counter. Waiting is better.
+
+| Option | Verdict |
+|---|---|
+| A migration marks the programs that fail | Each kernel would load and initialize every jar before it serves. |
+| Store the vouches, and judge at every load | The fewest states, but each new leader would initialize every class that a program can reach. |
+| Record which jars have been judged, and judge any other as it is loaded | Chosen. Old data and old backups need no conversion, since a missing record means "not judged". A rollback to such a jar is judged too. |

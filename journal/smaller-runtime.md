@@ -35,7 +35,7 @@ The guess that checks built side by side would overlap was mostly wrong, and the
 
 | Looks repeated | Why both stay |
 |---|---|
-| `Statics` at loading and `LibraryState` at deployment | The second needs the deployer's vouches, and initializes every class that it can reach. A node that loads a stored jar can do neither. |
+| `Statics` at loading and `LibraryState` at deployment | The second needs the deployer's vouches, and initializes every class that it can reach. So a node that loads a stored jar repeats it only for one that [an earlier release deployed](libraries.md#programs-of-earlier-releases). |
 | `OwnCode` and `CodeReach` | The first sees one class, and also works on the test kit's class path. The second needs the whole jar, and its fingerprints are saved. |
 | `Replacements` and `Substitutes` | Trusted programs get all of the first and only the loggers of the second. A form that has no substitute is refused, and one that has no replacement is allowed. |
 | `Snapshot` and `Contents` | One watches a constructor and allows filling an empty collection. The other watches a row for a whole turn, and keeps only a checksum of its bytes. |

@@ -67,18 +67,10 @@ final class ProgramsCheck {
 
     private void judge(String program, byte[] jar) {
         HostSettings.standardize();
-        LoadedProgram loaded;
         try {
-            loaded = LoadedProgram.load(jar);
+            var _ = LoadedProgram.load(jar).requireDeployable(() -> jar, Vouches.NONE);
         } catch (ProgramRefused why) {
             notes.add("The program %s will not run, so its vats will wait for an upgrade:%n%s"
-                    .formatted(program, why.getMessage()));
-            return;
-        }
-        try {
-            var _ = loaded.requireDeployable(jar, Vouches.NONE);
-        } catch (ProgramRefused why) {
-            notes.add("The program %s will go on running, but would now be refused:%n%s"
                     .formatted(program, why.getMessage()));
         }
     }

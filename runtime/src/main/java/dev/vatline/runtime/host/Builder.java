@@ -37,7 +37,7 @@ record Builder(
             Optional<String> staged,
             List<String> reach,
             List<byte[]> sent,
-            Optional<Set<String>> doubtful) {
+            Optional<Set<String>> doubtful, Optional<Set<String>> judged) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {
@@ -47,7 +47,7 @@ record Builder(
         if (!jars.containsKey(current)) {
             throw new Refusals.NoSuchProgram(program);
         }
-        installed.put(program, new Installation(current, staged, reach, doubtful));
+        installed.put(program, new Installation(current, staged, reach, doubtful, judged));
         hosts.programs().forget(program);
         hosts.scope().add(new Act.RetryParked(program), 0);
         if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {

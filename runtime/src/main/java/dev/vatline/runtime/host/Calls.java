@@ -76,7 +76,7 @@ interface Calls {
                 Optional<String> staged,
                 List<String> reach,
                 List<byte[]> jars,
-                Optional<Set<String>> doubtful);
+                Optional<Set<String>> doubtful, Optional<Set<String>> judged);
     }
 
     interface OfAdopting {

@@ -12,9 +12,10 @@ import java.util.Set;
  * @param reach see {@link Reach}
  * @param doubtful the names of record components that some version has and the running one may lack. It is absent if the
  *     running version knows all that any could have saved, and empty if the first release made the last change.
+ * @param judged those of its jars whose libraries were found to keep no state, or vouched for. Earlier releases judged none.
  */
 public record Installation(
-        String current, Optional<String> staged, List<String> reach, Optional<Set<String>> doubtful) {
+        String current, Optional<String> staged, List<String> reach, Optional<Set<String>> doubtful, Optional<Set<String>> judged) {
     /** As the first release saved it, with the versions that had run before. */
     record WithHistory(String current, Optional<String> staged, List<String> earlier, List<String> reach) {}
 
@@ -22,6 +23,10 @@ public record Installation(
     static Installation of(WithHistory old) {
         boolean hasChanged = old.staged.isPresent() || !old.earlier.isEmpty();
         return new Installation(
-                old.current, old.staged, old.reach, hasChanged ? Optional.of(Set.of()) : Optional.empty());
+                old.current, old.staged, old.reach, hasChanged ? Optional.of(Set.of()) : Optional.empty(), Optional.empty());
+    }
+
+    boolean isJudged(String digest) {
+        return judged.isPresent() && judged.get().contains(digest);
     }
 }

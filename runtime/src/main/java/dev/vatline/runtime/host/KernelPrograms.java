@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.Vouches;
+import java.util.function.Supplier;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -186,8 +188,13 @@ public final class KernelPrograms implements Programs, Surroundings {
     /** Returns the jar's digest. What goes wrong is left for the turn to meet and report. */
     private String startLoading(Delivery vat) {
         try {
-            String digest = installation(vat).current();
-            cache.loadAhead(digest, () -> jar(digest, vat));
+            Installation installation = installation(vat);
+            String digest = installation.current();
+            if (installation.isJudged(digest)) {
+                cache.loadAhead(digest, () -> jar(digest, vat));
+            } else {
+                cache.checkAhead(jar(digest, vat));
+            }
             return digest;
         } catch (ProgramRefused _) {
             return "";
@@ -198,7 +205,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed(delivery);
         Installation installation = program.installation();
         if (isBehind(installation, delivery)) {
-            return runner(delivery, installation, load(delivery.earlierVersion(), delivery))
+            return runner(delivery, installation, load(installation, delivery.earlierVersion(), delivery))
                     .run(directories);
         }
         TurnRunner first = runner(delivery, installation, program.current());
@@ -210,7 +217,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
         TurnRunner next =
-                runner(delivery, installation, load(installation.staged().get(), delivery));
+                runner(delivery, installation, load(installation, installation.staged().get(), delivery));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
@@ -234,14 +241,21 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed.get(programOf(delivery));
         if (program == null) {
             Installation installation = installation(delivery);
-            program = new Installed(installation, load(installation.current(), delivery));
+            program = new Installed(installation, load(installation, installation.current(), delivery));
             installed.put(programOf(delivery), program);
         }
         return program;
     }
 
-    private LoadedProgram load(String digest, Delivery delivery) {
-        return cache.get(digest, () -> jar(digest, delivery));
+    /** A jar that an earlier release deployed runs only if this one would deploy it. */
+    private LoadedProgram load(Installation installation, String digest, Delivery delivery) {
+        Supplier<byte[]> jar = () -> jar(digest, delivery);
+        LoadedProgram program = cache.get(digest, jar);
+        try {
+            return installation.isJudged(digest) ? program : program.requireDeployable(jar, Vouches.NONE);
+        } catch (ProgramRefused why) {
+            throw new ProgramRefused("the program %s waits for `vatline upgrade`, since this release refuses it: %s".formatted(programOf(delivery), why.getMessage()));
+        }
     }
 
     private Installation installation(Delivery delivery) {

@@ -35,6 +35,7 @@ record Registry(
         Table<String, Schema> schemas,
         Table<String, Schema> histories,
         Table<String, Set<String>> inheritedDoubts,
+        Table<String, Set<String>> judgedJars,
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
@@ -80,6 +81,7 @@ record Registry(
         DeployOptions options = given.orElse(DeployOptions.NONE);
         Optional<Schema> schema = check(name, jar, intent, options);
         String digest = Jar.digest(jar);
+        noteJudged(name, Set.of(digest));
         Registration before = programs.get(name);
         // Nothing limited the reach of the class path's vats.
         List<String> first = options.adopts() ? List.of("*") : List.of();
@@ -109,11 +111,14 @@ record Registry(
         String digest = Jar.digest(jar);
         Vouches vouches = new Vouches(options.vouched());
         if (intent == Intent.DEPLOY && programs.get(name) == null) {
-            LoadedProgram first = cache.get(digest, () -> jar).requireDeployable(jar, vouches);
+            LoadedProgram first = cache.get(digest, () -> jar).requireDeployable(() -> jar, vouches);
             return Optional.of(Schema.of(jar, first.durableTypes()));
         }
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
+            if (!isJudged(name, digest)) {
+ var _ = past.loaded(digest).requireDeployable(() -> jar, vouches);
+}
             return Optional.empty();
         } else if (intent == Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
@@ -123,7 +128,7 @@ record Registry(
             throw new Refusals.UpgradeRefused("the earlier versions of " + name + " have not been read, so repeat it");
         }
         Collection<ObjectType> types =
-                cache.get(digest, () -> jar).requireDeployable(jar, vouches).durableTypes();
+                cache.get(digest, () -> jar).requireDeployable(() -> jar, vouches).durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
         List<Upgrade.Problem> problems = upgrade.problems(intent == Intent.UPGRADE_WITH_REMOVALS);
         boolean mayBeRolledBack = before.current() < before.digests().size() || inheritedDoubts.containsKey(name);
@@ -157,7 +162,10 @@ record Registry(
                     + version.map(number -> "version " + number).orElse("earlier version"));
         }
         String digest = before.digest(target);
-        var _ = past.loaded(digest).requireRunnable();
+        LoadedProgram earlier = past.loaded(digest);
+ if (!isJudged(name, digest)) {
+ var _ = earlier.requireDeployable(() -> past.jar(digest), Vouches.NONE);
+}
         Map<String, String> moved = past.saved(name)
                 .signatures()
                 .movedBetween(
@@ -255,6 +263,7 @@ record Registry(
                 .doubtful()
                 .ifPresent(names ->
                         inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
+        installation.judged().ifPresent(judged -> noteJudged(name, judged));
         List<Integer> kernels = at.withKernel(kernel).kernels();
         programs.put(
                 name,
@@ -314,9 +323,10 @@ record Registry(
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
         Optional<Set<String>> doubtful = doubtful(name, at);
+        Optional<Set<String>> judged = Optional.of(Stream.concat(Stream.of(current), staged.stream()).filter(digest -> isJudged(name, digest)).collect(Collectors.toCollection(TreeSet::new)));
         Host host = hosts.at(kernel);
         if (!withJars) {
-            return host.install(name, current, staged, at.reach(), List.of(), doubtful);
+            return host.install(name, current, staged, at.reach(), List.of(), doubtful, judged);
         }
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel keeps the history for this shard's heir.
@@ -324,10 +334,18 @@ record Registry(
             sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
-        sent.add(host.install(name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful));
+        sent.add(host.install(name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged));
         staged.ifPresent(digest ->
-                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful)));
+                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged)));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
+    }
+
+    private boolean isJudged(String name, String digest) {
+        return judgedJars.getOrDefault(name, Set.of()).contains(digest);
+    }
+
+    private void noteJudged(String name, Set<String> digests) {
+        judgedJars.put(name, union(digests, judgedJars.getOrDefault(name, Set.of())));
     }
 
     /** See {@link Installation}. */

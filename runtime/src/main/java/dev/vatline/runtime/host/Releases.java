@@ -36,9 +36,9 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
 
     @Override
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
-        return loading.whenLoaded(
-                program,
-                registry.jarsOfRollback(program, version),
+        List<byte[]> jars = registry.jarsOfRollback(program, version);
+        jars.forEach(loading.cache()::checkAhead);
+        return loading.whenLoaded(program, jars,
                 List.of(),
                 steps -> steps.revertNow(program, version));
     }

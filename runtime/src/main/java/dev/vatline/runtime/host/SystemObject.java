@@ -43,6 +43,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private final Table<String, Long> changesSent = table();
     private final Table<KeyedCalls.Key, Boolean> failuresShown = table();
     private final Table<String, AdoptedClasses> adopters = table();
+    private final Table<String, Set<String>> judgedJars = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -72,7 +73,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var builder = new Builder(installed, jars, fetching, loading, hosts);
         var adopting = new Adopting(adopters, builder, hosts);
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
-        var registry = new Registry(programs, schemas, histories, inheritedDoubts, jars, cache, past, hosts);
+        var registry = new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,

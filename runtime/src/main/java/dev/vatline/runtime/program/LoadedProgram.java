@@ -76,13 +76,9 @@ public final class LoadedProgram implements MeteredCode {
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
     public static LoadedProgram load(byte[] jar) {
-        return inspect(jar).requireRunnable();
-    }
-
-    /** Throws {@link ProgramRefused} if its static fields can change. */
-    public LoadedProgram requireRunnable() {
-        ProgramRefused.throwIfAny(objections);
-        return this;
+        LoadedProgram program = inspect(jar);
+        ProgramRefused.throwIfAny(program.objections);
+        return program;
     }
 
     /**
@@ -91,12 +87,12 @@ public final class LoadedProgram implements MeteredCode {
      *
      * @param jar the one that it was loaded from
      */
-    public LoadedProgram requireDeployable(byte[] jar, Vouches vouches) {
+    public LoadedProgram requireDeployable(Supplier<byte[]> jar, Vouches vouches) {
         ProgramRefused.throwIfAny(objections);
         if (hasLibraries && !isTrusted) {
             LibraryState state = libraryState;
             if (state == null) {
-                state = refusingBadClasses(() -> new LibraryState(new Jar(jar), loader.afresh()));
+                state = refusingBadClasses(() -> new LibraryState(new Jar(jar.get()), loader.afresh()));
                 libraryState = state;
             }
             ProgramRefused.throwIfAny(state.problems(vouches));
@@ -104,7 +100,7 @@ public final class LoadedProgram implements MeteredCode {
         return this;
     }
 
-    /** As {@link #load}, but what it returns may not be {@linkplain #requireRunnable runnable}. */
+    /** As {@link #load}, but what it returns may have static fields that can change, and then refuses to run. */
     static LoadedProgram inspect(byte[] jar) {
         try {
             return loadOnce(jar);

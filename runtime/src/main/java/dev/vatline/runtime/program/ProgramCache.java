@@ -38,13 +38,13 @@ public final class ProgramCache {
         }
     }
 
-    /** The same for a jar that is offered as a new version, whose libraries must be judged too. */
+    /** The same for a jar whose libraries must be judged too. */
     public void checkAhead(byte[] jar) {
         String digest = Jar.digest(jar);
         workAhead(digest, () -> {
             LoadedProgram program = get(digest, () -> jar);
             try {
-                var _ = program.requireDeployable(jar, Vouches.NONE);
+                var _ = program.requireDeployable(() -> jar, Vouches.NONE);
             } catch (ProgramRefused _) {
                 // It remembers what it found, for the turn that knows what the deployer vouches for.
             }

@@ -71,9 +71,9 @@ class LibraryStateTest {
         byte[] jar = jar(library, field, body);
         LoadedProgram program = LoadedProgram.load(jar);
 
-        assertThatThrownBy(() -> program.requireDeployable(jar, new Vouches(List.of("cache:app.Ap"))))
+        assertThatThrownBy(() -> program.requireDeployable(() -> jar, new Vouches(List.of("cache:app.Ap"))))
                 .hasMessageEndingWith("--vouch cache:" + name);
-        assertThat(program.requireDeployable(jar, new Vouches(List.of("cache:" + name))))
+        assertThat(program.requireDeployable(() -> jar, new Vouches(List.of("cache:" + name))))
                 .isSameAs(program);
     }
 
@@ -185,7 +185,7 @@ class LibraryStateTest {
 
     private static Object run(byte[] jar, String... vouched) {
         Bench bench =
-                LibraryJars.bench(LoadedProgram.load(jar).requireDeployable(jar, new Vouches(List.of(vouched))), "app");
+                LibraryJars.bench(LoadedProgram.load(jar).requireDeployable(() -> jar, new Vouches(List.of(vouched))), "app");
         return bench.ask(bench.create("app.App"), "run");
     }
 }

@@ -1,5 +1,16 @@
 package dev.vatline.simulator.saved;
 
+import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.runtime.program.Jar;
+import dev.vatline.values.PlainValues;
+
+import dev.vatline.wire.Value;
+import dev.vatline.values.ValueReader;
+import dev.vatline.values.Shapes;
+import dev.vatline.values.directory.DeployOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +39,6 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third release wrote the saved folder by {@link #deployPrograms}. It accepted what this one refuses. */
 class SavedProgramsTest {
@@ -81,24 +91,59 @@ class SavedProgramsTest {
                 .filteredOn(note -> note.startsWith("The program"))
                 .singleElement()
                 .asString()
-                .contains("The program counting", "--vouch cache:lib.Ids.last");
+                .contains("The program counting will not run", "--vouch cache:lib.Ids.last");
         assertThat(SavedFolders.contents(data)).isEqualTo(before);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "libraries are judged only at a deploy or an upgrade",
-            withExceptions = AssertionError.class)
-    void aLibraryThatAnEarlierReleaseDeployedGivesNoIdTwice() throws IOException {
+    void aProgramWhoseLibraryKeepsStateWaitsUntilItIsUpgraded() throws IOException {
         SavedFolders.copy("format-3-programs", data);
         try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)));
                 Client client = cluster.client(options -> options)) {
             Promise<String> next = client.lookup("counter", Books.class).show();
             cluster.settle();
-            // Its first call, before the folder was saved, got the id 1.
-            String answer = cluster.total(Census::parkedTurns) > 1 ? "parked, beside the sleeper" : client.await(next);
-            assertThat(answer).doesNotEndWith("since 1");
+            assertThat(next.isSettled()).isFalse();
+
+            client.await(client.frontDesk().deploy("counting", jar(ORDER, "", "2"), Intent.UPGRADE, Optional.empty()));
+
+            assertThat(client.await(next)).isEqualTo("10000 less 5, since 2");
+            assertThatThrownBy(() -> client.await(client.frontDesk().rollBack("counting", Optional.empty())))
+                    .hasMessageContaining("--vouch cache:lib.Ids.last");
         }
+    }
+
+    @Test
+    void aProgramWhoseLibraryKeepsStateRunsForGoodOnceItIsVouchedFor() throws IOException {
+        SavedFolders.copy("format-3-programs", data);
+        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)));
+                Client client = cluster.client(options -> options)) {
+            Promise<String> next = client.lookup("counter", Books.class).show();
+            cluster.settle();
+            assertThat(cluster.drivers().flatMap(driver -> driver.kernel().parkedTurns().stream()))
+                    .filteredOn(parked -> parked.vatName().equals("counter"))
+                    .singleElement().asString()
+                    .contains("waits for `vatline upgrade`", "--vouch cache:lib.Ids.last");
+            byte[] jar = storedJar(cluster, client, "counting");
+
+            assertThatThrownBy(() -> client.await(client.frontDesk().deploy("counting", jar, Intent.UPGRADE, Optional.empty())))
+                    .hasMessageContaining("--vouch cache:lib.Ids.last");
+            assertThat(next.isSettled()).isFalse();
+            client.await(client.frontDesk().deployWith("counting", jar, Intent.UPGRADE, Optional.empty(), DeployOptions.NONE.vouching(List.of("cache:lib.Ids.last"))));
+
+            assertThat(client.await(next)).startsWith("10000 less 5");
+        }
+        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(3)));
+                Client client = cluster.client(options -> options)) {
+            assertThat(show(client, "counter")).startsWith("10000 less 5");
+        }
+    }
+
+    private static byte[] storedJar(SavedCluster cluster, Client client, String program) {
+        String digest = client.await(client.frontDesk().programs()).stream()
+                .filter(info -> info.name().equals(program)).findFirst().orElseThrow().digest();
+        List<Object> saved = new ArrayList<>();
+        cluster.drivers().forEach(driver -> Space.OBJECT_ROWS.forEach(driver.rows(), (_, row) -> saved.add(PlainValues.of(Value.read(row)))));
+        return (byte[]) saved.stream().filter(value -> value instanceof byte[] jar && Jar.digest(jar).equals(digest)).findFirst().orElseThrow();
     }
 
     void deployPrograms(Path folder) throws IOException {
