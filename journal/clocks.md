@@ -127,6 +127,8 @@ This replaced the wall clock in packets, the wait of new connections, and the st
 - **A peer whose own clock has just jumped vouches for nothing**, since it may have slept too.
 - **A node that starts takes no earlier time from a single peer.** It used to, and would then have confirmed a sleeper's stale time back to it.
 
-A wrong guess: that three replicas were safe because a suspended leader is replaced. With one follower down nobody can be elected, and the sleeper wakes as leader. So it also asks while a follower is silent.
+A wrong guess: that three replicas were safe because a suspended leader is replaced. With one follower down nobody can be elected, and the sleeper wakes as leader.
 
-**Left open.** A follower can be lost in the very second of the suspension, before its silence shows. The other follower could refuse the stale batch, but that is in the leader's log by then, and commits when it is elected again. Only asking before every turn that uses time would end this.
+So the first version also asked while a follower was silent, a leader was new, or its own clock was ahead, and healthy replicas paid nothing. It is in the history as "Have a peer confirm the time for turns that use it".
+But a follower can be lost in the very second of the suspension, before its silence shows, and 2 of 150 random runs still found a stale time. The other follower could refuse the stale batch, but that is in the leader's log by then,
+and commits when it is elected again. **Now every such turn asks**, which also needs less code.

@@ -26,14 +26,6 @@ public interface Leadership {
         return false;
     }
 
-    /**
-     * Zero unless the voters that answer could elect another leader without this one. Otherwise a number that stays the same for as
-     * long as they can.
-     */
-    default int replaceableSpell() {
-        return 0;
-    }
-
     /** Whether each of these followers has synced all that has committed. */
     default boolean isCopiedTo(List<Integer> followers) {
         return false;

@@ -54,8 +54,6 @@ final class Leading implements Leadership, Rows {
     private long commits;
     private boolean isHeld;
     private boolean hasEnded;
-    private boolean isReplaceable;
-    private int spell = 1;
 
     Leading(
             FollowerFeed.Source source,
@@ -106,20 +104,6 @@ final class Leading implements Leadership, Rows {
     @Override
     public boolean isSpread() {
         return releases.isSpread();
-    }
-
-    void tick() {
-        List<Integer> voters = writer.log().members().voters();
-        long answering = leader.followers().stream()
-                .filter(follower -> follower.syncedIndex() > 0 && !follower.isSilent() && voters.contains(follower.member()))
-                .count();
-        isReplaceable = answering > voters.size() / 2;
-        spell += isReplaceable ? 0 : 1;
-    }
-
-    @Override
-    public int replaceableSpell() {
-        return isReplaceable ? spell : 0;
     }
 
     @Override

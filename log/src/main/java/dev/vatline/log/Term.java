@@ -99,9 +99,6 @@ final class Term {
     }
 
     void tick() {
-        if (leading != null) {
-            leading.tick();
-        }
         aloneTicks = desired.mayCommitInOneRegion() && !isFollowedElsewhere() ? aloneTicks + 1 : 0;
         boolean isWaiting = writer.commitIndex() == lastCommitIndex
                 && lastCommitIndex < writer.log().lastIndex();

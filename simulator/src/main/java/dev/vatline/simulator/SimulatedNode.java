@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import java.util.function.Consumer;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.ReplicaReport;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

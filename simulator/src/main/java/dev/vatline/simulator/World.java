@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import java.util.Collections;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

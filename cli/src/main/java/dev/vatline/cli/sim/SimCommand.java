@@ -87,7 +87,8 @@ public final class SimCommand implements Callable<Integer> {
                 spec,
                 !(spread || gathered || abandon) || nodes == null,
                 "--spread, --gathered and --abandon choose their own number of nodes");
-        Usage.require(spec, !clocks || !(spread || gathered || abandon || nodes != null), "--clocks chooses its own cluster");
+        Usage.require(
+                spec, !clocks || !(spread || gathered || abandon || nodes != null), "--clocks chooses its own cluster");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -99,7 +100,10 @@ public final class SimCommand implements Callable<Integer> {
             out.printf(
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
-                    (clocks ? " --clocks" : "") + (gathered ? " --gathered" : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
+                    (clocks ? " --clocks" : "")
+                            + (gathered
+                                    ? " --gathered"
+                                    : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
                             + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : ""),
                     shrink ? example.shrunk() : example);

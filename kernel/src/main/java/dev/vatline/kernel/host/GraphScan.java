@@ -101,7 +101,7 @@ public final class GraphScan {
                     STALLED_PROMISES,
                     GAPS,
                     BLOB_DRAFTS,
-TIME_WAITS,
+                    TIME_WAITS,
                     SAVED_SIZES,
                     ABANDONED,
                     STRANDED,

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
@@ -38,6 +37,7 @@ import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.ParkedTurns;
 import dev.vatline.kernel.vat.Parking;
+import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.VatMeters;

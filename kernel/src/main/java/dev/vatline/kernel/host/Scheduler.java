@@ -1,6 +1,5 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -18,6 +17,7 @@ import dev.vatline.kernel.vat.HeldTurns;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
+import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;

@@ -67,7 +67,9 @@ final class HeldTurn {
     static long sizeBytes(Turn turn) {
         return OVERHEAD_BYTES
                 + (turn.outcome() instanceof Outcome.Data(Value result) ? result.sizeBytes() : 0)
-                + turn.acts().stream().mapToLong(act -> OVERHEAD_BYTES + valueOf(act).sizeBytes()).sum();
+                + turn.acts().stream()
+                        .mapToLong(act -> OVERHEAD_BYTES + valueOf(act).sizeBytes())
+                        .sum();
     }
 
     private static Value valueOf(Act act) {

@@ -350,9 +350,9 @@ public final class Turns {
                 return turn.isParked();
             }
             message = Value.EMPTY;
-if (!awaitsTime || !timeWaits.isOverfull()) {
-heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
-}
+            if (!awaitsTime || !timeWaits.isOverfull()) {
+                heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
+            }
             return true;
         }
 

@@ -1,10 +1,10 @@
 package dev.vatline.node.admin;
 
-import java.util.StringJoiner;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +31,8 @@ public record ClockReport(boolean isAgreed, boolean lacksWitness, long errorMill
     /** Of one loop's kernels. */
     public static ClockReport of(ClusterTime time, Loop loop, List<KernelDriver> drivers) {
         return new ClockReport(
-                time.isAgreed(), time.lacksWitness(),
+                time.isAgreed(),
+                time.lacksWitness(),
                 time.wallErrorMillis(loop),
                 drivers.stream()
                         .map(driver -> new KernelTime(driver.id(), driver.aheadMillis()))
@@ -55,7 +56,8 @@ public record ClockReport(boolean isAgreed, boolean lacksWitness, long errorMill
 
     ClockReport plus(ClockReport other) {
         return new ClockReport(
-isAgreed, lacksWitness,
+                isAgreed,
+                lacksWitness,
                 errorMillis,
                 Stream.concat(kernels.stream(), other.kernels.stream()).toList());
     }

@@ -211,11 +211,6 @@ final class LeaderFinality implements Leadership {
     }
 
     @Override
-    public int replaceableSpell() {
-        return log.replaceableSpell();
-    }
-
-    @Override
     public boolean isSpread() {
         return log.isSpread();
     }

@@ -40,11 +40,7 @@ public final class ClientAcceptor implements Acceptor {
     private final Map<String, Integer> spareByToken = new ConcurrentHashMap<>();
 
     public ClientAcceptor(
-            Self self,
-            List<LoopClients> loops,
-            Capacity capacity,
-            TokenCheck tokens,
-            Operators operators) {
+            Self self, List<LoopClients> loops, Capacity capacity, TokenCheck tokens, Operators operators) {
         this.self = self;
         this.loops = loops;
         this.capacity = capacity;

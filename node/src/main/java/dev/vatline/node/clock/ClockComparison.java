@@ -105,7 +105,8 @@ public final class ClockComparison {
             case PeerMessage.AskTime(long askedMillis, long requests) -> {
                 // A clock that has just jumped ahead may mean that this machine has slept too.
                 boolean isSure = time.isAgreed()
-                        && ClusterTime.wallOffsetMillis(loop) - Math.max(comparedMillis, time.offsetMillis()) <= ClusterTime.TOLERANCE_MILLIS;
+                        && ClusterTime.wallOffsetMillis(loop) - Math.max(comparedMillis, time.offsetMillis())
+                                <= ClusterTime.TOLERANCE_MILLIS;
                 long agreedMillis = isSure ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
                 sender.reply(new PeerMessage.TellTime(askedMillis, requests, loop.wallMillis(), agreedMillis));
                 // The asker may have started just now, after this node's own question was lost.
@@ -171,7 +172,9 @@ public final class ClockComparison {
         peers = ClockPeers.of(
                 self.id(),
                 self.charter(),
-                time.isAgreed() && !time.lacksWitness() ? LEAST_PEERS : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
+                time.isAgreed() && !time.lacksWitness()
+                        ? LEAST_PEERS
+                        : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
         witnesses = ClockPeers.withNeighbour(self.id(), self.charter(), peers);
         time.setAlone(peers.isEmpty());
         round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
@@ -214,7 +217,8 @@ public final class ClockComparison {
         Optional<ClockMajority> majority = ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1));
         majority.ifPresent(this::follow);
         if (agreed != null) {
-            // A majority has stood behind the peer's time, and some of its clocks may be down now. But it may have slept since.
+            // A majority has stood behind the peer's time, and some of its clocks may be down now. But it may have
+            // slept since.
             open.agreedTimes.put(peer, agreed);
             if (!time.isAgreed() && ownMillis - agreed.mostMillis() <= ClusterTime.TOLERANCE_MILLIS) {
                 set(agreed.choose(ownMillis));
@@ -240,7 +244,9 @@ public final class ClockComparison {
      * stood behind. If one does, that majority may be another region's wrong clocks.
      */
     private void catchUpIf(boolean isUndecided, Round ended) {
-        boolean mayHaveSlept = isUndecided && ended.answers.keySet().stream().noneMatch(peer -> bearsOut(ended.answers.get(peer), ended.agreedTimes.get(peer)));
+        boolean mayHaveSlept = isUndecided
+                && ended.answers.keySet().stream()
+                        .noneMatch(peer -> bearsOut(ended.answers.get(peer), ended.agreedTimes.get(peer)));
         for (ClockReading agreed : ended.agreedTimes.values()) {
             if (mayHaveSlept && !isNotAhead(agreed)) {
                 set(agreed.choose(ownMillis));

@@ -1,7 +1,5 @@
 package dev.vatline.node.clock;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -10,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses the nodes whose clocks a node reads. */
 final class ClockPeers {
@@ -35,7 +35,8 @@ final class ClockPeers {
     /** Those that it asks to confirm the time. Turns wait for the first answer, so one is in its own region if any is. */
     static Set<Integer> withNeighbour(int self, Charter charter, Set<Integer> peers) {
         List<Member> members = charter.map().nodes();
-        Predicate<Member> isNear = node -> node.region().equals(members.get(self).region());
+        Predicate<Member> isNear =
+                node -> node.region().equals(members.get(self).region());
         Set<Integer> all = new TreeSet<>(peers);
         if (peers.stream().map(members::get).noneMatch(isNear)) {
             others(self, charter).limit(1).filter(isNear).forEach(node -> all.add(node.id()));

@@ -1,20 +1,16 @@
 package dev.vatline.node.clock;
 
-import dev.vatline.kernel.TimeWitness;
-import java.util.function.IntSupplier;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.platform.Loop;
 
 /**
- * Gives one leader's kernel the cluster's time, and has that confirmed where it could be behind.
- *
- * <p>A machine that was suspended with both its clocks sees no sign of that. If its followers can replace it meanwhile, nothing
- * that it does on waking commits, so one confirmation lasts for as long as they can. Any other leader must keep asking.
+ * Gives one leader's kernel the cluster's time, and has that confirmed for each turn that uses it. A machine that was suspended with
+ * both its clocks sees no sign of that, and can wake as the leader still.
  */
 public final class KernelClock implements TimeWitness {
     private final ClusterTime time;
     private final Loop loop;
-    private final IntSupplier replaceableSpell;
     private final Runnable whenAnswered;
     private long offsetMillis;
 
@@ -24,27 +20,23 @@ public final class KernelClock implements TimeWitness {
     private long sent;
     private long wanted;
     private long answered;
-    private int confirmedSpell;
 
-    public KernelClock(ClusterTime time, Loop loop, IntSupplier replaceableSpell, Runnable whenAnswered) {
+    public KernelClock(ClusterTime time, Loop loop, Runnable whenAnswered) {
         this.time = time;
         this.loop = loop;
-        this.replaceableSpell = replaceableSpell;
         this.whenAnswered = whenAnswered;
         doubtsOutage = time.replicas() == 1;
         offsetMillis = time.offsetMillis();
-        send();
     }
 
     public long nowMillis() {
         return time.nowMillis(loop);
     }
 
-    /** A wall clock that is ahead may have seen a sleep, or be the first of all to be stepped. */
+    /** A cluster's only node has nobody to ask, and waits only while it doubts a jump of its clock. */
     @Override
     public long ask() {
-        if ((time.isAlone() || (confirmedSpell != 0 && confirmedSpell == replaceableSpell.getAsInt()))
-                && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
+        if (time.isAlone() && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
             return NO_DOUBT;
         }
         if (wanted <= sent) {
@@ -67,10 +59,8 @@ public final class KernelClock implements TimeWitness {
 
     private void send() {
         long question = ++sent;
-        int spell = replaceableSpell.getAsInt();
         time.confirm(() -> loop.execute(() -> {
             answered = question;
-            confirmedSpell = spell;
             whenAnswered.run();
         }));
     }

@@ -124,7 +124,7 @@ public final class KernelDriver {
         this.kernel = kernel;
         this.leadership = leadership;
         this.loop = loop;
-        clock = new KernelClock(time, loop, leadership::replaceableSpell, this::queueStep);
+        clock = new KernelClock(time, loop, this::queueStep);
         this.outlet = outlet;
         this.recorder = recorder;
         pressure = new LoopPressure(loop, leadership, kernel, clients, clock);

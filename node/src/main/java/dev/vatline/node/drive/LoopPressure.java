@@ -1,9 +1,9 @@
 package dev.vatline.node.drive;
 
-import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.flow.Portion;
 import dev.vatline.kernel.flow.StepTimer;
 import dev.vatline.log.Leadership;
@@ -46,7 +46,12 @@ final class LoopPressure implements Pressure {
     /** Present while nothing may go to clients. */
     private @Nullable List<Runnable> withheld;
 
-    LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients, TimeWitness witness) {
+    LoopPressure(
+            Loop loop,
+            Leadership leadership,
+            Kernel kernel,
+            Map<Long, KernelDriver.Client> clients,
+            TimeWitness witness) {
         this.witness = witness;
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;

@@ -138,8 +138,7 @@ public sealed interface PeerMessage {
         }
 
         LinkPacket withSerial(long other, boolean isSecondCopy) {
-            return new LinkPacket(
-                    group, from, term, other, isSecondCopy, stamp, earlyBatch, causes, packet);
+            return new LinkPacket(group, from, term, other, isSecondCopy, stamp, earlyBatch, causes, packet);
         }
 
         private static LinkPacket read(Decoder in) {

@@ -37,7 +37,8 @@ record Builder(
             Optional<String> staged,
             List<String> reach,
             List<byte[]> sent,
-            Optional<Set<String>> doubtful, Optional<Set<String>> judged) {
+            Optional<Set<String>> doubtful,
+            Optional<Set<String>> judged) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {

@@ -76,7 +76,8 @@ interface Calls {
                 Optional<String> staged,
                 List<String> reach,
                 List<byte[]> jars,
-                Optional<Set<String>> doubtful, Optional<Set<String>> judged);
+                Optional<Set<String>> doubtful,
+                Optional<Set<String>> judged);
     }
 
     interface OfAdopting {

@@ -15,7 +15,11 @@ import java.util.Set;
  * @param judged those of its jars whose libraries were found to keep no state, or vouched for. Earlier releases judged none.
  */
 public record Installation(
-        String current, Optional<String> staged, List<String> reach, Optional<Set<String>> doubtful, Optional<Set<String>> judged) {
+        String current,
+        Optional<String> staged,
+        List<String> reach,
+        Optional<Set<String>> doubtful,
+        Optional<Set<String>> judged) {
     /** As the first release saved it, with the versions that had run before. */
     record WithHistory(String current, Optional<String> staged, List<String> earlier, List<String> reach) {}
 
@@ -23,7 +27,11 @@ public record Installation(
     static Installation of(WithHistory old) {
         boolean hasChanged = old.staged.isPresent() || !old.earlier.isEmpty();
         return new Installation(
-                old.current, old.staged, old.reach, hasChanged ? Optional.of(Set.of()) : Optional.empty(), Optional.empty());
+                old.current,
+                old.staged,
+                old.reach,
+                hasChanged ? Optional.of(Set.of()) : Optional.empty(),
+                Optional.empty());
     }
 
     boolean isJudged(String digest) {

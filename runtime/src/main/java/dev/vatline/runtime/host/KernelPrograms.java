@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.Vouches;
-import java.util.function.Supplier;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -12,6 +10,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
@@ -216,8 +216,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         }
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
-        TurnRunner next =
-                runner(delivery, installation, load(installation, installation.staged().get(), delivery));
+        TurnRunner next = runner(
+                delivery, installation, load(installation, installation.staged().get(), delivery));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
@@ -254,7 +254,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         try {
             return installation.isJudged(digest) ? program : program.requireDeployable(jar, Vouches.NONE);
         } catch (ProgramRefused why) {
-            throw new ProgramRefused("the program %s waits for `vatline upgrade`, since this release refuses it: %s".formatted(programOf(delivery), why.getMessage()));
+            throw new ProgramRefused("the program %s waits for `vatline upgrade`, since this release refuses it: %s"
+                    .formatted(programOf(delivery), why.getMessage()));
         }
     }
 

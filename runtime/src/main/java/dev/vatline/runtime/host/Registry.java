@@ -117,8 +117,8 @@ record Registry(
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
             if (!isJudged(name, digest)) {
- var _ = past.loaded(digest).requireDeployable(() -> jar, vouches);
-}
+                var _ = past.loaded(digest).requireDeployable(() -> jar, vouches);
+            }
             return Optional.empty();
         } else if (intent == Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
@@ -127,8 +127,9 @@ record Registry(
         if (!saved.isComplete()) {
             throw new Refusals.UpgradeRefused("the earlier versions of " + name + " have not been read, so repeat it");
         }
-        Collection<ObjectType> types =
-                cache.get(digest, () -> jar).requireDeployable(() -> jar, vouches).durableTypes();
+        Collection<ObjectType> types = cache.get(digest, () -> jar)
+                .requireDeployable(() -> jar, vouches)
+                .durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
         List<Upgrade.Problem> problems = upgrade.problems(intent == Intent.UPGRADE_WITH_REMOVALS);
         boolean mayBeRolledBack = before.current() < before.digests().size() || inheritedDoubts.containsKey(name);
@@ -163,9 +164,9 @@ record Registry(
         }
         String digest = before.digest(target);
         LoadedProgram earlier = past.loaded(digest);
- if (!isJudged(name, digest)) {
- var _ = earlier.requireDeployable(() -> past.jar(digest), Vouches.NONE);
-}
+        if (!isJudged(name, digest)) {
+            var _ = earlier.requireDeployable(() -> past.jar(digest), Vouches.NONE);
+        }
         Map<String, String> moved = past.saved(name)
                 .signatures()
                 .movedBetween(
@@ -323,7 +324,9 @@ record Registry(
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
         Optional<Set<String>> doubtful = doubtful(name, at);
-        Optional<Set<String>> judged = Optional.of(Stream.concat(Stream.of(current), staged.stream()).filter(digest -> isJudged(name, digest)).collect(Collectors.toCollection(TreeSet::new)));
+        Optional<Set<String>> judged = Optional.of(Stream.concat(Stream.of(current), staged.stream())
+                .filter(digest -> isJudged(name, digest))
+                .collect(Collectors.toCollection(TreeSet::new)));
         Host host = hosts.at(kernel);
         if (!withJars) {
             return host.install(name, current, staged, at.reach(), List.of(), doubtful, judged);
@@ -334,7 +337,8 @@ record Registry(
             sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
-        sent.add(host.install(name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged));
+        sent.add(host.install(
+                name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged));
         staged.ifPresent(digest ->
                 sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged)));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);

@@ -38,9 +38,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
         List<byte[]> jars = registry.jarsOfRollback(program, version);
         jars.forEach(loading.cache()::checkAhead);
-        return loading.whenLoaded(program, jars,
-                List.of(),
-                steps -> steps.revertNow(program, version));
+        return loading.whenLoaded(program, jars, List.of(), steps -> steps.revertNow(program, version));
     }
 
     @Override

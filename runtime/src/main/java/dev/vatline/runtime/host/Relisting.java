@@ -139,8 +139,8 @@ record Relisting(
         if (theirs.reach().equals(reach)) {
             return Promise.of(notes);
         }
-        Promise<Void> aligned =
-                hosts.at(kernel).install(name, theirs.current(), theirs.staged(), reach, List.of(), theirs.doubtful(), theirs.judged());
+        Promise<Void> aligned = hosts.at(kernel)
+                .install(name, theirs.current(), theirs.staged(), reach, List.of(), theirs.doubtful(), theirs.judged());
         String note =
                 "a change to the reach of %s was under way, and it now reaches %s: repeat it".formatted(name, reach);
         return join(List.of(

@@ -73,7 +73,8 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var builder = new Builder(installed, jars, fetching, loading, hosts);
         var adopting = new Adopting(adopters, builder, hosts);
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
-        var registry = new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, hosts);
+        var registry =
+                new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,

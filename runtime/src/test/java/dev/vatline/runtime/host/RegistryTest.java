@@ -97,7 +97,8 @@ class RegistryTest {
     @Test
     void anHeirTakesAProgramThatOnlyAnEarlierReleaseCouldLoad() {
         byte[] jar = Jars.compile("class App extends Durable<Void> { static int calls; }");
-        Installation installed = new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+        Installation installed =
+                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
 
         assertThat(bench.ask(HOST, "inheritProgram", "app", 1, installed, jar).toString())
                 .contains("cannot be loaded");
@@ -181,7 +182,11 @@ class RegistryTest {
         byte[] running = Jars.compile(PAYER.formatted("long cents, long fee"));
         Schema history = new Upgrade(schemaOf(running), schemaOf(Jars.compile(swapped))).merged();
         var rolledBack = new Installation(
-                Jar.digest(running), Optional.empty(), List.of(), Optional.of(history.componentNames()), Optional.empty());
+                Jar.digest(running),
+                Optional.empty(),
+                List.of(),
+                Optional.of(history.componentNames()),
+                Optional.empty());
         bench.ask(HOST, "inheritProgram", "app", 1, rolledBack, running);
         bench.ask(HOST, "inheritHistory", "app", history);
 
@@ -204,7 +209,8 @@ class RegistryTest {
     private void storeAsAReleaseDid(String... versions) {
         for (String source : versions) {
             byte[] jar = Jars.compile(source);
-            Installation installed = new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+            Installation installed =
+                    new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
             bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
         }
         bench.ask(HOST, "inheritHistory", "app", new Schema(Schema.empty().parts(), Signatures.NONE, false));

@@ -462,7 +462,8 @@ class LibrariesTest {
     private static LoadedProgram load(List<Class<?>> libraries, String imports, String body, String members) {
         byte[] jar = jar(libraries, imports, body, members);
         return LoadedProgram.load(jar)
-                .requireDeployable(() -> jar,
+                .requireDeployable(
+                        () -> jar,
                         new Vouches(List.of(
                                 "cache:app.App.SEEN",
                                 "cache:app.App.CACHE",

@@ -184,8 +184,8 @@ class LibraryStateTest {
     }
 
     private static Object run(byte[] jar, String... vouched) {
-        Bench bench =
-                LibraryJars.bench(LoadedProgram.load(jar).requireDeployable(() -> jar, new Vouches(List.of(vouched))), "app");
+        Bench bench = LibraryJars.bench(
+                LoadedProgram.load(jar).requireDeployable(() -> jar, new Vouches(List.of(vouched))), "app");
         return bench.ask(bench.create("app.App"), "run");
     }
 }

@@ -283,12 +283,12 @@ final class Outsider extends ApiVoice {
         }
 
         @Override
-    public Promise<Long> time() {
-        return Promise.of(timeMillis());
-    }
+        public Promise<Long> time() {
+            return Promise.of(timeMillis());
+        }
 
-    @Override
-    public Promise<Void> knock() {
+        @Override
+        public Promise<Void> knock() {
             return Promise.done();
         }
 

@@ -1,12 +1,11 @@
 package dev.vatline.simulator.random;
 
-import java.lang.reflect.Proxy;
-import dev.vatline.kernel.Pressure;
-import dev.vatline.kernel.TimeWitness;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest.Decide;
@@ -27,6 +26,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -192,7 +192,9 @@ public final class RandomRun {
     /** Small jumps can hit a majority of the clocks, and then kernels follow them. */
     private World start(Plan plan) {
         Duration slack = CLOCK_SLACK.plusMillis(
-                setting.faults().contains(Fault.CLOCK_JUMP) || setting.chores().contains(Chore.DISTURB_CLOCKS) ? FaultSchedule.MAX_CLOCK_JUMP_MILLIS : 0);
+                setting.faults().contains(Fault.CLOCK_JUMP) || setting.chores().contains(Chore.DISTURB_CLOCKS)
+                        ? FaultSchedule.MAX_CLOCK_JUMP_MILLIS
+                        : 0);
         AtomicReference<@Nullable World> started = new AtomicReference<>();
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
@@ -212,7 +214,9 @@ public final class RandomRun {
             Proxy.newProxyInstance(
                     Pressure.class.getClassLoader(),
                     new Class<?>[] {Pressure.class},
-                    (_, method, arguments) -> method.getReturnType() == TimeWitness.class ? TimeWitness.NONE : method.invoke(heeded[0], arguments))
+                    (_, method, arguments) -> method.getReturnType() == TimeWitness.class
+                            ? TimeWitness.NONE
+                            : method.invoke(heeded[0], arguments))
         });
     }
 

@@ -92,7 +92,8 @@ public record Setting(
                     dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
                     false);
         }
-        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER, Chore.DISTURB_CLOCKS));
+        Set<Chore> chores =
+                EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER, Chore.DISTURB_CLOCKS));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -120,14 +121,23 @@ public record Setting(
 
     /**
      * The seed's programs, slowed down, in a run that {@linkplain Chore#DISTURB_CLOCKS disturbs clocks}. No other clock is wrong.
-     * Three replicas get no other faults, since one could keep a suspended leader from being replaced.
      */
     public static Setting disturbingClocks(long seed) {
         Setting usual = of(seed, OptionalInt.of(new SplittableRandom(seed * 67).nextInt(2, 7)));
         Set<Fault> faults = EnumSet.complementOf(EnumSet.of(Fault.CLOCK_JUMP, Fault.WRONG_CLOCK));
-        faults.retainAll(usual.replicas == 1 ? usual.faults : Set.of());
+        faults.retainAll(usual.faults);
         Temperament slow = usual.temperament.withPace(2 * usual.temperament.ticks(), SLOW_PACE_MILLIS);
-        return new Setting(seed, usual.regions, usual.nodesPerRegion, usual.replicas, usual.vats, usual.clients, faults, Set.of(Chore.DISTURB_CLOCKS), slow, false);
+        return new Setting(
+                seed,
+                usual.regions,
+                usual.nodesPerRegion,
+                usual.replicas,
+                usual.vats,
+                usual.clients,
+                faults,
+                Set.of(Chore.DISTURB_CLOCKS),
+                slow,
+                false);
     }
 
     /** As {@link #spread}, with longer programs whose vats are {@linkplain Chore#GATHER gathered}. */

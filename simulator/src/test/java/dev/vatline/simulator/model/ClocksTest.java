@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -70,7 +69,11 @@ class ClocksTest {
         world.node("east-2").crash();
         world.node("east-0").restart();
         world.run(Duration.ofSeconds(5));
-        assertThat(health().problems()).contains(days > 0 ? "east-0 has found no other clock that agrees with its own" : "east-0 has a clock that is 48h behind");
+        assertThat(health().problems())
+                .contains(
+                        days > 0
+                                ? "east-0 has found no other clock that agrees with its own"
+                                : "east-0 has a clock that is 48h behind");
 
         world.node("east-2").restart();
         world.run(Duration.ofSeconds(30));
@@ -231,7 +234,8 @@ class ClocksTest {
     @Test
     void withNoPeerInReachOnlyVatsThatUseTimeWait() {
         start(threeNodes().replicas(1));
-        Desk other = client.await(client.create("other", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        Desk other = client.await(
+                client.create("other", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
         world.node("east-1").losePower();
         world.node("east-2").losePower();
         Promise<Instant> time = other.time();
@@ -311,7 +315,6 @@ class ClocksTest {
     }
 
     @Test
-    @ExpectedToFail("it had no cause to ask, and only a round trip before every turn that uses time could show that")
     void aLeaderThatWasSuspendedJustAsAFollowerWasLostSeesTheTrueTime() {
         start(threeNodes());
         world.run(Duration.ofSeconds(2));

@@ -64,13 +64,13 @@ class RandomRunsTest {
 
     @Test
     void everyPromiseHoldsThroughSleepsAndClocksThatAreSteppedInTurn() {
-        Tally tally = Tally.of(1, 16, Runtime.getRuntime().availableProcessors(), seed -> RandomRun.of(Setting.disturbingClocks(seed)), _ -> {});
+        Tally tally = Tally.of(
+                1,
+                16,
+                Runtime.getRuntime().availableProcessors(),
+                seed -> RandomRun.of(Setting.disturbingClocks(seed)),
+                _ -> {});
         assertThat(tally.examples()).isEmpty();
-    }
-
-    @Test
-    void aNewLeaderDoesNotCountOnAFollowerThatItHasNeverHeard() {
-        assertThat(RandomRun.of(Setting.disturbingClocks(134)).failed()).isFalse();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.node.clock.KernelClock;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.clock.ClusterTime;
+import dev.vatline.node.clock.KernelClock;
 import dev.vatline.oracle.Ablation;
 import dev.vatline.platform.Loop;
 import java.lang.constant.ClassDesc;
@@ -24,9 +24,14 @@ class WrongClockTest {
 
     @Test
     void randomRunsCatchAKernelThatNeverDoubtsItsTime() throws ReflectiveOperationException {
-        LongFunction<String> symptom = new Ablation(KernelClock.class.getName(), "ask", code -> code.lconst_0().lreturn()).copyOf(Disturbed.class);
+        LongFunction<String> symptom = new Ablation(
+                        KernelClock.class.getName(),
+                        "ask",
+                        code -> code.lconst_0().lreturn())
+                .copyOf(Disturbed.class);
 
-        assertThat(LongStream.rangeClosed(1, 100).mapToObj(symptom).anyMatch(it -> it.startsWith("TIME"))).isTrue();
+        assertThat(LongStream.rangeClosed(1, 100).mapToObj(symptom).anyMatch(it -> it.startsWith("TIME")))
+                .isTrue();
     }
 
     @Test

@@ -1,16 +1,5 @@
 package dev.vatline.simulator.saved;
 
-import java.util.ArrayList;
-import java.nio.charset.StandardCharsets;
-import dev.vatline.base.Rows;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.runtime.program.Jar;
-import dev.vatline.values.PlainValues;
-
-import dev.vatline.wire.Value;
-import dev.vatline.values.ValueReader;
-import dev.vatline.values.Shapes;
-import dev.vatline.values.directory.DeployOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +8,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
@@ -26,13 +16,18 @@ import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.migration.FolderCheck;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.simulator.network.Host;
+import dev.vatline.values.PlainValues;
+import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.wire.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.spi.ToolProvider;
@@ -121,14 +116,22 @@ class SavedProgramsTest {
             cluster.settle();
             assertThat(cluster.drivers().flatMap(driver -> driver.kernel().parkedTurns().stream()))
                     .filteredOn(parked -> parked.vatName().equals("counter"))
-                    .singleElement().asString()
+                    .singleElement()
+                    .asString()
                     .contains("waits for `vatline upgrade`", "--vouch cache:lib.Ids.last");
             byte[] jar = storedJar(cluster, client, "counting");
 
-            assertThatThrownBy(() -> client.await(client.frontDesk().deploy("counting", jar, Intent.UPGRADE, Optional.empty())))
+            assertThatThrownBy(() ->
+                            client.await(client.frontDesk().deploy("counting", jar, Intent.UPGRADE, Optional.empty())))
                     .hasMessageContaining("--vouch cache:lib.Ids.last");
             assertThat(next.isSettled()).isFalse();
-            client.await(client.frontDesk().deployWith("counting", jar, Intent.UPGRADE, Optional.empty(), DeployOptions.NONE.vouching(List.of("cache:lib.Ids.last"))));
+            client.await(client.frontDesk()
+                    .deployWith(
+                            "counting",
+                            jar,
+                            Intent.UPGRADE,
+                            Optional.empty(),
+                            DeployOptions.NONE.vouching(List.of("cache:lib.Ids.last"))));
 
             assertThat(client.await(next)).startsWith("10000 less 5");
         }
@@ -140,10 +143,18 @@ class SavedProgramsTest {
 
     private static byte[] storedJar(SavedCluster cluster, Client client, String program) {
         String digest = client.await(client.frontDesk().programs()).stream()
-                .filter(info -> info.name().equals(program)).findFirst().orElseThrow().digest();
+                .filter(info -> info.name().equals(program))
+                .findFirst()
+                .orElseThrow()
+                .digest();
         List<Object> saved = new ArrayList<>();
-        cluster.drivers().forEach(driver -> Space.OBJECT_ROWS.forEach(driver.rows(), (_, row) -> saved.add(PlainValues.of(Value.read(row)))));
-        return (byte[]) saved.stream().filter(value -> value instanceof byte[] jar && Jar.digest(jar).equals(digest)).findFirst().orElseThrow();
+        cluster.drivers()
+                .forEach(driver -> Space.OBJECT_ROWS.forEach(
+                        driver.rows(), (_, row) -> saved.add(PlainValues.of(Value.read(row)))));
+        return (byte[]) saved.stream()
+                .filter(value -> value instanceof byte[] jar && Jar.digest(jar).equals(digest))
+                .findFirst()
+                .orElseThrow();
     }
 
     void deployPrograms(Path folder) throws IOException {
