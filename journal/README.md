@@ -63,6 +63,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Funnels](funnels.md) | One popular account among 600 machines |
 | [Changing the placement](changing-placement.md) | Making the choice explicit, and converting under load |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
+| [Zones](zones.md) | One rule for every move, and why a dark zone is not rebuilt |
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and eight ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |

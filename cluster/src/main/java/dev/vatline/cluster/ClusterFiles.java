@@ -210,8 +210,12 @@ record ClusterFiles(Path folder) {
 
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {
         String members = nodes.entrySet().stream()
-                .map(node -> "  { name = \"%s\", region = \"%s\", address = \"%s\" },"
-                        .formatted(node.getValue().name(), node.getValue().region(), node.getKey()))
+                .map(node -> "  { name = \"%s\", region = \"%s\", %saddress = \"%s\" },"
+                        .formatted(
+                                node.getValue().name(),
+                                node.getValue().region(),
+                                zoneSetting(plan.zoneOf(node.getValue())),
+                                node.getKey()))
                 .collect(Collectors.joining("\n"));
         return """
                 [cluster]
@@ -230,6 +234,10 @@ record ClusterFiles(Path folder) {
                         Tokens.digest(token()),
                         Files.exists(origin()) ? read("origin") + "\n" : "",
                         members);
+    }
+
+    private static String zoneSetting(String zone) {
+        return zone.isEmpty() ? "" : "zone = " + quoted(zone) + ", ";
     }
 
     /** TOML and Java's argument files quote in the same way. */

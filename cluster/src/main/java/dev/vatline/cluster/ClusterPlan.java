@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Party;
@@ -27,6 +28,7 @@ public final class ClusterPlan {
 
     private final int nodes;
     private @Nullable List<String> regions;
+    private int zones;
     private int replicas;
     private boolean spread;
     private int kernelsPerNode = 1;
@@ -65,6 +67,15 @@ public final class ClusterPlan {
         return regions(IntStream.range(0, count)
                 .mapToObj(index -> index < USUAL_REGIONS.size() ? USUAL_REGIONS.get(index) : "r" + (index + 1))
                 .toList());
+    }
+
+    /** Deals each region's nodes in turn to this many zones, named {@code a}, {@code b} and so on. There are none unless set. */
+    public ClusterPlan zones(int count) {
+        require(
+                count >= 0 && count <= Zones.MOST_LETTERED,
+                "a local region has 0 to " + Zones.MOST_LETTERED + " zones, not " + count);
+        zones = count;
+        return this;
     }
 
     public ClusterPlan replicas(int count) {
@@ -159,7 +170,7 @@ public final class ClusterPlan {
         return "%s in %s, with %s and %s a node"
                 .formatted(
                         counted(nodes, "node"),
-                        String.join(", ", regions()),
+                        String.join(", ", regions()) + (zones == 0 ? "" : " (" + counted(zones, "zone") + " a region)"),
                         counted(replicas, "replica") + (spread ? " across regions" : ""),
                         counted(kernelsPerNode, "kernel"));
     }
@@ -178,14 +189,16 @@ public final class ClusterPlan {
 
     /** The shape as one line, which {@link #parse} reads. */
     String shapeLine() {
-        return nodes + " " + String.join(",", regions()) + " " + replicas + " " + spread + " " + kernelsPerNode;
+        return nodes + " " + String.join(",", regions()) + " " + replicas + " " + spread + " " + kernelsPerNode
+                + (zones == 0 ? "" : " " + zones);
     }
 
     static ClusterPlan parse(String shapeLine) {
         String[] words = shapeLine.split(" ", -1);
-        require(words.length == 5, "\"" + shapeLine + "\" is not a cluster's shape");
+        require(words.length == 5 || words.length == 6, "\"" + shapeLine + "\" is not a cluster's shape");
         return of(Integer.parseInt(words[0]))
                 .regions(List.of(words[1].split(",", -1)))
+                .zones(words.length == 6 ? Integer.parseInt(words[5]) : 0)
                 .replicas(Integer.parseInt(words[2]))
                 .spread(Boolean.parseBoolean(words[3]))
                 .kernelsPerNode(Integer.parseInt(words[4]));
@@ -211,6 +224,11 @@ public final class ClusterPlan {
             }
         }
         return members;
+    }
+
+    /** It follows from the number that ends the node's name. */
+    String zoneOf(Party node) {
+        return Zones.inTurn(Integer.parseInt(node.name().substring(node.region().length() + 1)) - 1, zones);
     }
 
     private int nodesPerRegion() {

@@ -164,6 +164,10 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.region().equals(region)).toList();
     }
 
+    public List<LocalNode> nodesIn(String region, String zone) {
+        return nodesIn(region).stream().filter(node -> node.zone().equals(zone)).toList();
+    }
+
     public List<String> regions() {
         return nodes.stream().map(LocalNode::region).distinct().toList();
     }
@@ -250,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
         start(added, _ -> {});
         for (LocalNode node : added) {
             node.awaitListening();
-            inspector().amend(new Amendment.Add(node.name(), node.region(), node.address()));
+            inspector().amend(new Amendment.Add(node.name(), node.region(), node.zone(), node.address()));
         }
     }
 

@@ -50,6 +50,11 @@ public final class LocalNode {
         return party.region();
     }
 
+    /** Within its region, as the cluster's plan has it. Empty if that has no zones. */
+    public String zone() {
+        return files.shape().zoneOf(party);
+    }
+
     public Address address() {
         return address;
     }

@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Peer;
@@ -51,7 +52,7 @@ final class Fleet {
         for (String region : plan.regions) {
             for (int rank = 0; rank < plan.nodesPerRegion; rank++) {
                 String name = region + "-" + rank;
-                founders.add(new Founder(name, region, Host.addressOf(name)));
+                founders.add(new Founder(name, region, Zones.inTurn(rank, plan.zones), Host.addressOf(name)));
             }
         }
         Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);

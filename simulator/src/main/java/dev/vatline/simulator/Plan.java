@@ -30,6 +30,7 @@ public final class Plan {
     long seed = 1;
     List<String> regions = List.of("east", "west", "south");
     int nodesPerRegion = 3;
+    int zones;
     int replicas = 3;
     int kernelsPerNode = 1;
     Placement placement = Placement.REGION;
@@ -67,6 +68,12 @@ public final class Plan {
     /** Nodes are named after their region: east-0, east-1 and so on. */
     public Plan nodesPerRegion(int count) {
         nodesPerRegion = count;
+        return this;
+    }
+
+    /** Deals each region's nodes in turn to this many zones, named a, b and so on. */
+    public Plan zones(int count) {
+        zones = count;
         return this;
     }
 

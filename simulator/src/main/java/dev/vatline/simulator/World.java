@@ -215,6 +215,18 @@ public final class World {
         return fleet.nodesIn(region);
     }
 
+    /** The nodes that the map has in one zone of a region. */
+    public List<SimulatedNode> nodesIn(String region, String zone) {
+        List<SimulatedNode> found = map().members().stream()
+                .filter(node -> node.region().equals(region) && node.zone().equals(zone))
+                .map(node -> node(node.name()))
+                .toList();
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("there is no zone " + zone + " in " + region);
+        }
+        return found;
+    }
+
     /** The machines of all nodes and clients. */
     public List<Host> hosts() {
         return Stream.concat(

@@ -21,6 +21,7 @@ public final class Audit {
             new Moves(),
             new LostRegion(),
             new Placements(),
+            new LostZone(),
             new OneReplica(),
             new Membership(),
             new ForgottenPasts(),

@@ -2,6 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.ZoneWarnings;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -11,6 +12,8 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline nodes}. */
-@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster.")
+@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster, and give them zones.")
 public final class NodesCommand {
     private static final int STILL_UNDER_WAY = 3;
 
@@ -50,10 +53,12 @@ public final class NodesCommand {
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "REGION", description = "An existing region, or a new one.") String region,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "Needed in a region that has zones.")
+                    Optional<String> zone,
             @Mixin Change change)
             throws InterruptedException {
         checkNewcomer(change.operator, name, region, Address.parse(address));
-        change.operator.amend(new Amendment.Add(name, region, Address.parse(address)));
+        change.operator.amend(new Amendment.Add(name, region, zone.orElse(""), Address.parse(address)));
         return change.watch(reports -> hasJoined(name, reports), name + " has joined.");
     }
 
@@ -90,16 +95,38 @@ public final class NodesCommand {
             @Parameters(paramLabel = "DEAD", description = "The node that is gone for good.") String dead,
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "Unless it is in the dead node's.")
+                    Optional<String> zone,
             @Mixin Change change)
             throws InterruptedException {
         ClusterMap.Member old = change.operator.status().map().named(dead);
         if (old != null) {
             checkNewcomer(change.operator, name, old.region(), Address.parse(address));
         }
-        change.operator.amend(new Amendment.Replace(dead, name, Address.parse(address)));
+        change.operator.amend(new Amendment.Replace(dead, name, zone.orElse(""), Address.parse(address)));
         return change.watch(
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
+    }
+
+    @Command(name = "zone", description = "Put nodes in zones, and move apart the replicas that then share one.")
+    int zone(
+            @Parameters(
+                            arity = "1..*",
+                            paramLabel = "NAME=ZONE",
+                            description = "Name a whole region at once, so that no replica moves twice.")
+                    Map<String, String> zones,
+            @Mixin Change change)
+            throws InterruptedException {
+        List<Amendment.Zone.Assignment> assignments = zones.entrySet().stream()
+                .map(entry -> new Amendment.Zone.Assignment(entry.getKey(), entry.getValue()))
+                .toList();
+        change.operator.amend(new Amendment.Zone(assignments));
+return change.watch(
+                reports -> reports.map().members().stream()
+                                .allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
+                        && new ZoneWarnings(reports).isSettled(),
+                "The replicas are as far apart as the zones allow. `vatline status` names any kernel that one zone could stop.");
     }
 
     /** A name is never used twice, so a mistake is best found before it is saved. A node that starts later checks itself. */

@@ -40,6 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
     record NodeRow(
             String name,
             String region,
+            String zone,
             String address,
             String state,
             long leads,
@@ -125,6 +126,7 @@ public final class StatusCommand implements Callable<Integer> {
         return new NodeRow(
                 node.name(),
                 node.region(),
+                node.zone(),
                 node.address().toString(),
                 report == null ? "silent" : node.standing().name().toLowerCase(Locale.ROOT),
                 replicas.stream()
@@ -169,7 +171,7 @@ public final class StatusCommand implements Callable<Integer> {
             NodeReport report = node.report;
             nodes.add(
                     node.name,
-                    node.region,
+                    node.zone.isEmpty() ? node.region : node.region + "/" + node.zone,
                     node.address,
                     node.state,
                     node.leads,

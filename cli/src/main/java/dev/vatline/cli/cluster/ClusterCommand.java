@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,8 +22,9 @@ import picocli.CommandLine.Parameters;
         description = "Run a cluster on this machine, and inject faults into it.",
         subcommands = {UpCommand.class, LocalStatusCommand.class})
 public final class ClusterCommand {
-    private static final String SIDE = "A node, a region, client, any, or elsewhere (any other region).";
-    private static final String NODES = "Nodes or regions, by name.";
+    private static final String SIDE =
+            "A node, a zone such as eu/a, a region, client, any, or elsewhere (any other region).";
+    private static final String NODES = "Nodes, zones such as eu/a, or regions, by name.";
 
     @Command(name = "down", description = "Stop every node. The data stays for the next 'up'.")
     void down(@Option(names = "--delete", description = "Delete the cluster's data, logs and keys too.") boolean delete)
@@ -55,13 +56,12 @@ public final class ClusterCommand {
         if (sides == null ? oneWay : sides.size() != 2) {
             throw new IllegalArgumentException("give --between once, with two sides");
         }
-        changeConditions(old -> {
-            Conditions start = clear ? Conditions.NONE : old;
+        changeConditions(cluster -> {
+            Conditions start = clear ? Conditions.NONE : cluster.conditions();
             if (sides == null) {
                 return links.applyTo(start, Rule.ANYONE, Rule.ELSEWHERE);
             }
-            Conditions there = links.applyTo(start, sides.get(0), sides.get(1));
-            return oneWay ? there : links.applyTo(there, sides.get(1), sides.get(0));
+            return new Sides(cluster).between(sides.get(0), sides.get(1)).change(start, oneWay, links::applyTo);
         });
     }
 
@@ -71,18 +71,17 @@ public final class ClusterCommand {
             @Parameters(index = "1", arity = "0..1", paramLabel = "OTHER") @Nullable String other,
             @Option(names = "--one-way", description = "Hold only what the first side sends.") boolean oneWay)
             throws IOException {
-        ClusterLock.change(cluster -> {
+        changeConditions(cluster -> {
             String rest = cluster.regions().contains(one) ? Rule.ELSEWHERE : Rule.ANYONE;
-            String to = other == null ? rest : other;
-            Conditions old = cluster.conditions();
-            cluster.setConditions(oneWay ? old.withOneWayPartition(one, to) : old.withPartition(one, to));
-            printConditions(cluster);
+            return new Sides(cluster)
+                    .between(one, other == null ? rest : other)
+                    .change(cluster.conditions(), oneWay, Conditions::withOneWayPartition);
         });
     }
 
     @Command(name = "heal", description = "End all partitions.")
     void heal() throws IOException {
-        changeConditions(Conditions::healed);
+        changeConditions(cluster -> cluster.conditions().healed());
     }
 
     @Command(name = "kill", description = "End nodes with no warning, as a crash would.")
@@ -146,9 +145,9 @@ public final class ClusterCommand {
         System.out.println(node.name() + " started");
     }
 
-    private static void changeConditions(UnaryOperator<Conditions> change) throws IOException {
+    private static void changeConditions(Function<LocalCluster, Conditions> change) throws IOException {
         ClusterLock.change(cluster -> {
-            cluster.setConditions(change.apply(cluster.conditions()));
+            cluster.setConditions(change.apply(cluster));
             printConditions(cluster);
         });
     }
@@ -163,9 +162,7 @@ public final class ClusterCommand {
     /** Checks every name before anything is done. */
     private static List<LocalNode> named(LocalCluster cluster, List<String> names) {
         return names.stream()
-                .flatMap(name -> cluster.regions().contains(name)
-                        ? cluster.nodesIn(name).stream()
-                        : List.of(cluster.node(name)).stream())
+                .flatMap(name -> new Sides(cluster).nodesOf(name).stream())
                 .distinct()
                 .toList();
     }

@@ -6,6 +6,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,8 +58,14 @@ public final class LocalRestore {
         List<String> regions =
                 isSpread ? all.subList(0, Math.max(replicas, map.regions().size())) : map.regions();
         long size = Math.max(Collections.max(sizes.values()), isSpread ? 1 : replicas);
+        long zones = map.members().stream()
+                .map(ClusterMap.Member::zone)
+                .filter(zone -> !zone.isEmpty())
+                .distinct()
+                .count();
         return ClusterPlan.of(Math.toIntExact(size * regions.size()))
                 .regions(regions)
+                .zones(map.hasZones() ? Math.clamp(zones, 1, Zones.MOST_LETTERED) : 0)
                 .replicas(replicas)
                 .spread(isSpread)
                 .kernelsPerNode(charter.layout().kernelsPerNode());

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
         name = "up",
         description = {
             "Start nodes on this machine, and leave them running.",
-            "A stopped cluster is taken up again with its data, unless other nodes, regions or replicas are asked for."
+            "A stopped cluster is taken up again with its data, unless other nodes, regions, zones or replicas are asked for."
         })
 final class UpCommand implements Callable<Integer> {
     private static final int USUAL_NODES = 9;
@@ -38,6 +38,12 @@ final class UpCommand implements Callable<Integer> {
             split = ",",
             description = "Their names, or how many. Default: as many of eu,us,asia as the nodes can fill")
     private @Nullable List<String> regions;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Deal each region's nodes to zones a, b and so on. Default: none")
+    private @Nullable Integer zones;
 
     @Option(names = "--replicas", paramLabel = "1|3", description = "Default: 3, or 1 with fewer than three nodes")
     private @Nullable Integer replicas;
@@ -106,7 +112,12 @@ final class UpCommand implements Callable<Integer> {
                 throw new IllegalStateException("the local cluster is already running; see 'vatline cluster status',"
                         + " or stop it with 'vatline cluster down'");
             }
-            boolean asked = nodes != null || regions != null || replicas != null || kernelsPerNode != null || spread;
+            boolean asked = nodes != null
+                    || regions != null
+                    || zones != null
+                    || replicas != null
+                    || kernelsPerNode != null
+                    || spread;
             ClusterPlan plan = withSettings(asked ? askedShape() : old.shape());
             if (plan.describe().equals(old.shape().describe())) {
                 System.err.println("Taking up the stopped cluster with its data.");
@@ -130,6 +141,9 @@ final class UpCommand implements Callable<Integer> {
             plan.regions(Integer.parseInt(regions.getFirst()));
         } else if (regions != null) {
             plan.regions(regions);
+        }
+        if (zones != null) {
+            plan.zones(zones);
         }
         if (replicas != null) {
             plan.replicas(replicas);

@@ -200,6 +200,7 @@ public final class Health {
             problems.add("the placement is changing to %s, and %d kernels have a replica yet to move"
                     .formatted(reports.placement() == Placement.REGION ? "region" : "spread", misplaced()));
         }
+        problems.addAll(new ZoneWarnings(reports).problems());
         for (Member node : map.nodes()) {
             NodeReport report = node(node.id());
             if (node.standing() == Standing.DRAINING) {
@@ -234,6 +235,7 @@ public final class Health {
         return Stream.of(
                         consequences().stream(),
                         new UpgradeProgress(reports).notice().stream(),
+                        new ZoneWarnings(reports).notices().stream(),
                         CertificateWarnings.of(reports, CertificateExpiry::comesSoon).stream(),
                         ofTime,
                         ofInboxes)

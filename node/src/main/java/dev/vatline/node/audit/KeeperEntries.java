@@ -8,10 +8,12 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.AuditEntries;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.values.directory.AuditEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
 public record KeeperEntries(Rows rows) {
@@ -49,12 +51,25 @@ public record KeeperEntries(Rows rows) {
         return Decoder.whole(bytes, all -> all.list(AuditEntries::read));
     }
 
+    private static String inZone(String zone) {
+        return zone.isEmpty() ? "" : ", in the zone " + zone;
+    }
+
     /** The action, its subject and its detail. */
     private static List<String> describe(Amendment amendment) {
         return switch (amendment) {
-            case Amendment.Add add -> List.of("node add", add.name(), "in " + add.region() + " at " + add.address());
+            case Amendment.Add add ->
+                List.of("node add", add.name(), "in " + add.region() + " at " + add.address() + inZone(add.zone()));
+            case Amendment.Zone it ->
+                List.of(
+                        "node zone",
+                        it.nodes().size() + " of the nodes",
+                        Labels.printable(it.nodes().stream()
+                                .map(node -> node.name() + "=" + node.zone())
+                                .collect(Collectors.joining(" "))));
             case Amendment.Drain(String name) -> List.of("node drain", name, "");
-            case Amendment.Replace it -> List.of("node replace", it.dead(), "by " + it.name() + " at " + it.address());
+            case Amendment.Replace it ->
+                List.of("node replace", it.dead(), "by " + it.name() + " at " + it.address() + inZone(it.zone()));
             case Amendment.Abandon it -> List.of("abandon", "kernels " + it.kernels(), it.region());
             case Amendment.Repaired it -> List.of("abandon", "kernels " + it.kernels(), "the repairs have ended");
             case Amendment.Retire it -> List.of("retire", "kernels " + it.kernels(), it.region());

@@ -29,6 +29,12 @@ public record RestoreRules(Manifest manifest, boolean allowsRegion) {
                     + " is not of the token that was made for this restore, so it may have been revoked. "
                     + FIRST_STEP);
         }
+        if (founding.layout().replicas() > 1
+                && manifest.charter().map().hasZones()
+                && !founding.map().hasZones()) {
+            throw new BackupException("the backup is of a cluster with zones, and the configuration of " + node
+                    + " has none. Give each of cluster.nodes a zone, even if it is the same for all");
+        }
         if (!allowsRegion
                 && founding.layout().replicas() > 1
                 && founding.layout().placement() == Placement.REGION

@@ -2,6 +2,7 @@ package dev.vatline.node.balance;
 
 import dev.vatline.node.balance.LoadTable.Slot;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ public final class Balancer {
             .thenComparingDouble(Option::peak);
 
     private final LoadTable table;
+    private final Zones zones;
     private final boolean isCalm;
     private final Map<Slot, List<Seat>> movable = new HashMap<>();
     private final Map<Slot, Seat> heaviest = new HashMap<>();
@@ -43,8 +45,9 @@ public final class Balancer {
     /** Nodes that a copy is on its way to or from. */
     private final Set<Integer> copying = new HashSet<>();
 
-    private Balancer(LoadTable table, List<Seat> seats, boolean isCalm) {
+    private Balancer(LoadTable table, Zones zones, List<Seat> seats, boolean isCalm) {
         this.table = table;
+        this.zones = zones;
         this.isCalm = isCalm;
         for (Seat seat : seats) {
             for (int node : seat.replicas()) {
@@ -71,8 +74,8 @@ public final class Balancer {
      *
      * @param isCalm false while the load says little, as after a partition. Only slow nodes are relieved then.
      */
-    public static List<Decision> decide(LoadTable table, List<Seat> seats, boolean isCalm) {
-        Balancer balancer = new Balancer(table, seats, isCalm);
+    public static List<Decision> decide(LoadTable table, Zones zones, List<Seat> seats, boolean isCalm) {
+        Balancer balancer = new Balancer(table, zones, seats, isCalm);
         List<Decision> decisions = new ArrayList<>();
         for (Slot slot : table.overloaded()) {
             balancer.best(slot).ifPresent(shift -> decisions.add(balancer.make(shift, slot)));
@@ -110,6 +113,7 @@ public final class Balancer {
                 others.stream().filter(node -> leads && seat.replicas().contains(node));
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
+                .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
         return Stream.concat(
                         followers,

@@ -7,13 +7,28 @@ import java.util.List;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
 public sealed interface Amendment {
-    record Add(String name, String region, Address address) implements Amendment {}
+    /** The zone may be empty in a region that has none. */
+    record Add(String name, String region, String zone, Address address) implements Amendment {
+        public Add(String name, String region, Address address) {
+            this(name, region, "", address);
+        }
+    }
+
+    /** Puts nodes in zones, all at once, so that no replica moves for a picture that is half drawn. */
+    record Zone(List<Assignment> nodes) implements Amendment {
+        public record Assignment(String name, String zone) {}
+    }
 
     /** Moves a running node's replicas elsewhere, and then removes it. */
     record Drain(String name) implements Amendment {}
 
     /** Adds a node in a dead one's region, and removes the dead one once its replicas have been rebuilt. */
-    record Replace(String dead, String name, Address address) implements Amendment {}
+    record Replace(String dead, String name, String zone, Address address) implements Amendment {
+        /** An empty zone means the dead node's. */
+        public Replace(String dead, String name, Address address) {
+            this(dead, name, "", address);
+        }
+    }
 
     /** Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes. */
     record Abandon(List<Integer> kernels, String region) implements Amendment {}

@@ -13,11 +13,13 @@ import dev.vatline.runtime.Grant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,18 +30,25 @@ public final class Founding {
     /** The name of the first token. */
     public static final String ADMIN = "admin";
 
-    /** A node that a cluster starts with. */
-    public record Founder(String name, String region, Address address) {}
+    /** A node that a cluster starts with. Its zone may be empty. */
+    public record Founder(String name, String region, String zone, Address address) {
+        public Founder(String name, String region, Address address) {
+            this(name, region, "", address);
+        }
+    }
 
     private final Layout layout;
     private final List<Member> nodes = new ArrayList<>();
     private final Map<String, List<Integer>> nodesByRegion = new LinkedHashMap<>();
+    private final Zones zones = new Zones(nodes);
+    private final int[] followersOn;
 
     private Founding(Layout layout, List<Founder> founders) {
         this.layout = layout;
+        followersOn = new int[founders.size()];
         for (Founder founder : founders) {
             int id = nodes.size();
-            nodes.add(new Member(id, founder.name, founder.region, founder.address, Standing.ACTIVE));
+            nodes.add(new Member(id, founder.name, founder.region, founder.zone, founder.address, Standing.ACTIVE));
             nodesByRegion
                     .computeIfAbsent(founder.region, _ -> new ArrayList<>())
                     .add(id);
@@ -85,7 +94,11 @@ public final class Founding {
     private static long fingerprint(Charter of, @Nullable Origin origin) {
         Encoder out = new Encoder(1024).tag(1).number(origin == null ? 0 : origin.backup() ^ origin.attempt());
         of.layout().write(out);
-        of.map().write(out);
+        if (of.map().hasZones()) {
+            of.map().write(out);
+        } else {
+            of.map().writeWithoutZones(out);
+        }
         of.keepers().write(out);
         out.list(of.firstMembers(), (members, to) -> to.list(members, (node, _) -> to.number(node)));
         out.list(of.tokens(), Token::write).number(of.restoredKernels());
@@ -104,6 +117,12 @@ public final class Founding {
                     .formatted(layout.replicas(), nodesByRegion.size()));
         }
         nodesByRegion.forEach((region, members) -> {
+            for (int member : zones.areUsedIn(region) ? members : List.<Integer>of()) {
+                if (nodes.get(member).zone().isEmpty()) {
+                    throw new IllegalArgumentException("%s needs a zone, since other nodes of %s have one"
+                            .formatted(nodes.get(member).name(), region));
+                }
+            }
             if (members.size() < layout.nodesPerRegion()) {
                 throw new IllegalArgumentException(
                         "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set replicas = 1"
@@ -138,7 +157,8 @@ public final class Founding {
             for (int step = 0; step < layout.replicas(); step++) {
                 replicas.add(
                         switch (layout.placement()) {
-                            case REGION -> around(membersOf(region), rank + step);
+                            case REGION ->
+                                step == 0 ? around(membersOf(region), rank) : follower(region, rank + step, replicas);
                             case SPREAD, SPREADING -> around(membersOf(around(regions, regionRank + step)), rank);
                         });
             }
@@ -147,13 +167,34 @@ public final class Founding {
         return seats;
     }
 
+    /** Of the nodes that the zones allow, the one that follows the fewest kernels, so that the founders' order does not matter. */
+    private int follower(String region, int rank, List<Integer> replicas) {
+        List<Integer> members = membersOf(region);
+        if (!zones.areUsedIn(region)) {
+            return around(members, rank);
+        }
+        int follower = IntStream.range(rank, rank + members.size())
+                .mapToObj(index -> around(members, index))
+                .filter(node -> !replicas.contains(node))
+                .filter(zones.mayJoin(replicas, region))
+                .min(Comparator.comparingInt(node -> followersOn[node]))
+                .orElseThrow();
+        followersOn[follower]++;
+        return follower;
+    }
+
     /** The keepers are in as many regions as there are, so that the charter outlives any one of three. */
     private Seat keepers() {
         List<Integer> keepers = new ArrayList<>();
         for (int rank = 0; rank < layout.replicas(); rank++) {
             for (List<Integer> members : nodesByRegion.values()) {
                 if (rank < members.size() && keepers.size() < layout.replicas()) {
-                    keepers.add(members.get(rank));
+                    keepers.add(members.stream()
+                            .filter(node -> !keepers.contains(node))
+                            .filter(zones.mayJoin(
+                                    keepers, nodes.get(members.getFirst()).region()))
+                            .findFirst()
+                            .orElseThrow());
                 }
             }
         }

@@ -240,8 +240,12 @@ public final class ConfigFile {
     private static List<Founder> founders(Section cluster) {
         List<Founder> founders = new ArrayList<>();
         Set<Object> taken = new HashSet<>();
-        for (Section node : cluster.sections("nodes", "name", "region", "address")) {
-            Founder founder = new Founder(node.label("name"), node.label("region"), node.address("address"));
+        for (Section node : cluster.sections("nodes", "name", "region", "zone", "address")) {
+            Founder founder = new Founder(
+                    node.label("name"),
+                    node.label("region"),
+                    node.has("zone") ? node.label("zone") : "",
+                    node.address("address"));
             if (!taken.add(founder.name())) {
                 throw node.mistake("name", "is that of an earlier node");
             }

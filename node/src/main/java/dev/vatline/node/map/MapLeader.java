@@ -187,6 +187,7 @@ public final class MapLeader {
                 roll.isComplete(latest.map());
             case Amendment.Add _,
                     Amendment.Raise _,
+                    Amendment.Zone _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _,

@@ -10,22 +10,28 @@ import dev.vatline.node.balance.Shift;
 import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
  * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} says, or when its kernel changes region.
+ * Every move keeps to the rule of {@link Zones}.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
@@ -38,6 +44,7 @@ final class Planner {
     private final CharterDraft draft;
     private final CheckIns roll;
     private final Retirements retirements;
+    private final Zones zones;
     private final Map<String, List<Integer>> usableByRegion = new LinkedHashMap<>();
     private final int[] replicasOn;
     private final int[] ledBy;
@@ -50,6 +57,7 @@ final class Planner {
         this.draft = draft;
         this.roll = roll;
         retirements = new Retirements(draft, roll);
+        zones = new Zones(draft.nodes);
         replicasOn = new int[draft.nodes.size()];
         ledBy = new int[draft.nodes.size()];
         arrivingAt = new int[draft.nodes.size()];
@@ -72,7 +80,8 @@ final class Planner {
         planner.followHeirs();
         planner.cross();
         planner.bringHome();
-        for (Decision decision : Balancer.decide(planner.loads, draft.liveSeats(), roll.isCalm())) {
+        planner.separate();
+        for (Decision decision : Balancer.decide(planner.loads, planner.zones, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
@@ -124,7 +133,7 @@ final class Planner {
                     && canChange(seat, roll)) {
                 int from = unfit.get();
                 String region = draft.regionOf(from);
-                emptiest(region, seat.holders())
+                successor(seat, from, region)
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                         .or(() -> stillAtHand(seat, from))
                         .ifPresent(to -> make(
@@ -141,6 +150,7 @@ final class Planner {
                 .filter(node -> {
                     String region = draft.regionOf(node);
                     return usable(region).contains(node)
+                            && zones.mayTakeOver(seat, lost, region).test(node)
                             && (region.equals(lostRegion)
                                     || draft.layout.placement() != Placement.SPREAD
                                     || Crossings.isInAFreeRegion(draft, seat, node));
@@ -187,7 +197,7 @@ final class Planner {
                 crossings
                         .next(seat, isSteady(seat))
                         .ifPresent(crossing -> crossing.regions().stream()
-                                .flatMap(region -> emptiest(region, seat.holders()).stream())
+                                .flatMap(region -> successor(seat, crossing.from(), region).stream())
                                 .findFirst()
                                 .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                                 .ifPresent(to -> make(new Shift(seat, crossing.from(), to), crossing.reason())));
@@ -206,8 +216,22 @@ final class Planner {
                 seat.replicas().stream()
                         .filter(usable(seat.region())::contains)
                         .findFirst()
-                        .or(() -> emptiest(seat.region(), seat.holders()).filter(to -> arrivingAt[to] < MAX_ARRIVING))
+                        .or(() -> successor(seat, leader, seat.region()).filter(to -> arrivingAt[to] < MAX_ARRIVING))
                         .ifPresent(to -> make(new Shift(seat, leader, to), "it was led outside its region"));
+            }
+        }
+    }
+
+    /** Parts replicas that share a zone, as they may once nodes have been given zones, or a region has gained one. */
+    private void separate() {
+        for (Seat seat : draft.liveSeats()) {
+            if (isSteady(seat)) {
+                zones.misplaced(seat)
+                        .ifPresent(from -> emptiest(
+                                        draft.regionOf(from), seat.holders(), zones.isBetterThan(from, seat))
+                                .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                                .ifPresent(to ->
+                                        make(new Shift(seat, from, to), "its replicas belong in different zones")));
             }
         }
     }
@@ -244,7 +268,7 @@ final class Planner {
         List<Integer> replicas = new ArrayList<>();
         usable(region).stream().min(fewest(ledBy)).ifPresent(replicas::add);
         for (String other : followerRegions(region)) {
-            emptiest(other, replicas).ifPresent(replicas::add);
+            emptiest(other, replicas, zones.mayJoin(replicas, other)).ifPresent(replicas::add);
         }
         return replicas.size() < draft.layout.replicas() ? List.of() : replicas;
     }
@@ -261,10 +285,19 @@ final class Planner {
         };
     }
 
-    /** Moves one replica from the fullest node to the emptiest, if that brings them closer and their leads no further apart. */
+    /** Goes zone by zone, since the nodes of a small zone may have to stay fuller than the rest. */
     private void evenReplicas(String region) {
-        int from = Collections.max(usable(region), Comparator.comparingInt(node -> replicasOn[node]));
-        int to = emptiest(region, List.of()).orElseThrow();
+        Collection<List<Integer>> byZone = usable(region).stream()
+                .collect(Collectors.groupingBy(
+                        node -> draft.nodes.get(node).zone(), LinkedHashMap::new, Collectors.toList()))
+                .values();
+        byZone.forEach(givers -> byZone.forEach(takers -> evenReplicas(givers, takers)));
+    }
+
+    /** Moves one replica from the fullest node to the emptiest, if that brings them closer and their leads no further apart. */
+    private void evenReplicas(List<Integer> givers, List<Integer> takers) {
+        int from = Collections.max(givers, Comparator.comparingInt(node -> replicasOn[node]));
+        int to = Collections.min(takers, fewest(replicasOn));
         if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) {
             return;
         }
@@ -274,6 +307,7 @@ final class Planner {
                         seat.replicas().contains(from) && !seat.replicas().contains(to))
                 .map(seat -> new Shift(seat, from, to))
                 .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == ListedMove.Kind.REPLICA))
+                .filter(this::suitsZones)
                 .max(Comparator.comparing(shift -> shift.kind() == ListedMove.Kind.LEADER))
                 .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
     }
@@ -288,9 +322,23 @@ final class Planner {
                             && !seat.replicas().contains(to))
                     .map(seat -> new Shift(seat, from, to))
                     .filter(this::mayEven)
+                    .flatMap(this::waysToMake)
                     .findFirst()
                     .ifPresent(shift -> make(shift, TOO_MANY_LEADS));
         }
+    }
+
+    /** A node that may not replace the leader replaces the follower in its own zone, and {@link #swapLeaders} does the rest. */
+    private Stream<Shift> waysToMake(Shift ofLead) {
+        return ofLead.seat().replicas().stream()
+                .filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
+                .map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
+                .filter(this::suitsZones);
+    }
+
+    private boolean suitsZones(Shift shift) {
+        return zones.mayTakeOver(shift.seat(), shift.from(), draft.regionOf(shift.to()))
+                .test(shift.to());
     }
 
     private void swapLeaders() {
@@ -328,8 +376,16 @@ final class Planner {
         return draft.isActive(node) && roll.isPresent(node) && !roll.mayHaveWrongFolder(node);
     }
 
-    private Optional<Integer> emptiest(String region, List<Integer> except) {
-        return usable(region).stream().filter(node -> !except.contains(node)).min(fewest(replicasOn));
+    /** The node of a region that should take a replica over. */
+    private Optional<Integer> successor(Seat seat, int from, String region) {
+        return emptiest(region, seat.holders(), zones.mayTakeOver(seat, from, region));
+    }
+
+    private Optional<Integer> emptiest(String region, List<Integer> except, Predicate<Integer> isInFitZone) {
+        return usable(region).stream()
+                .filter(node -> !except.contains(node))
+                .filter(isInFitZone)
+                .min(fewest(replicasOn));
     }
 
     /** A node that has been slow comes last, and of equal ones the least busy comes first. */

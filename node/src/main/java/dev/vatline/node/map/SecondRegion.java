@@ -85,6 +85,7 @@ final class SecondRegion {
             case Amendment.Abandon _, Amendment.Repaired _, Amendment.Emptied _ -> true;
             case Amendment.Drain(String name) -> isSilentOutside(charter, name);
             case Amendment.Add _,
+                    Amendment.Zone _,
                     Amendment.Replace _,
                     Amendment.Place _,
                     Amendment.Retire _,

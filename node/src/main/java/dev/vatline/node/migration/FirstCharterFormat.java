@@ -14,19 +14,22 @@ final class FirstCharterFormat {
 
     private FirstCharterFormat() {}
 
-    /** It had no cluster version and no past rights, and left out an empty list of changes. */
+    /** It had no cluster version, zones or past rights, and left out an empty list of changes. */
     static byte[] migrate(byte[] stored) {
         Decoder in = new Decoder(stored);
         in.tag();
         in.number();
         Layout.read(in);
-        ClusterMap.read(in);
+        ClusterMap.readWithoutZones(in);
+        int mapEnd = stored.length - in.remaining();
         ClusterMap.Seat.read(in);
         in.list(members -> members.list(Decoder::count));
         in.list(Token::read);
         in.count();
         Encoder out = new Encoder().tag(Charter.FORMAT).number(Versions.FIRST);
-        out.raw(stored, 1, stored.length - 1);
+        out.raw(stored, 1, mapEnd - 1);
+        out.number(0);
+        out.raw(stored, mapEnd, stored.length - mapEnd);
         if (in.remaining() == 0) {
             out.number(0);
         }

@@ -45,6 +45,17 @@ class RestoreRulesTest {
     }
 
     @Test
+    void aBackupOfAClusterWithZonesNeedsZones() {
+        RestoreRules rules = new RestoreRules(
+                new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, "z", CURRENT, null), List.of()), false);
+
+        assertThatThrownBy(() -> rules.check("n0", charter(Placement.SPREAD, NEW, origin), origin))
+                .hasMessageContaining("a cluster with zones");
+
+        rules.check("n0", charter(Placement.SPREAD, "other", NEW, origin), origin);
+    }
+
+    @Test
     void eachAttemptFoundsAnotherCluster() {
         Origin second = origin.inAttempt(-2);
 
@@ -67,9 +78,13 @@ class RestoreRulesTest {
     }
 
     private static Charter charter(Placement placement, String digest, Origin from) {
+        return charter(placement, "", digest, from);
+    }
+
+    private static Charter charter(Placement placement, String zone, String digest, Origin from) {
         List<Founding.Founder> founders = IntStream.range(0, 9)
                 .mapToObj(i ->
-                        new Founding.Founder("n" + i, List.of("a", "b", "c").get(i / 3), new Address("n" + i, 1)))
+                        new Founding.Founder("n" + i, List.of("a", "b", "c").get(i / 3), zone, new Address("n" + i, 1)))
                 .toList();
         return Founding.charter("test", new Layout(3, placement, 1), digest, founders, from);
     }

@@ -80,11 +80,16 @@ final class ModelCluster {
     private long seconds;
 
     ModelCluster(Layout layout, int nodesPerRegion, long seed) {
+        this(layout, Collections.nCopies(nodesPerRegion, ""), seed);
+    }
+
+    /** Each region has one node for each item of {@code zones}. */
+    ModelCluster(Layout layout, List<String> zones, long seed) {
         random = new Random(seed);
         List<Founding.Founder> founders = new ArrayList<>();
         for (String region : List.of("eu", "us", "asia")) {
-            for (int i = 0; i < nodesPerRegion; i++) {
-                founders.add(new Founding.Founder(region + "-" + i, region, new Address(region, i + 1)));
+            for (int i = 0; i < zones.size(); i++) {
+                founders.add(new Founding.Founder(region + "-" + i, region, zones.get(i), new Address(region, i + 1)));
             }
         }
         charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);

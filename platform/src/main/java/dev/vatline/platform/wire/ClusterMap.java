@@ -47,10 +47,32 @@ public record ClusterMap(
         REMOVED
     }
 
-    /** One node. */
-    public record Member(int id, String name, String region, Address address, Standing standing) {
+    /**
+     * One node.
+     *
+     * @param zone the part of its region with which it may fail, or empty if it has been given none
+     */
+    public record Member(int id, String name, String region, String zone, Address address, Standing standing) {
+        /** With no zone. */
+        public Member(int id, String name, String region, Address address, Standing standing) {
+            this(id, name, region, "", address, standing);
+        }
+
+        public Member inZone(String next) {
+            return new Member(id, name, region, next, address, standing);
+        }
+
+        public boolean sharesZoneWith(Member other) {
+            return !zone.isEmpty() && zone.equals(other.zone) && region.equals(other.region);
+        }
+
+        /** As operators read it: {@code eu/a}, or {@code eu} if it has no zone. */
+        public String place() {
+            return zone.isEmpty() ? region : region + "/" + zone;
+        }
+
         public Member with(Standing next) {
-            return new Member(id, name, region, address, next);
+            return new Member(id, name, region, zone, address, next);
         }
 
         private void write(Encoder out) {
@@ -277,7 +299,17 @@ public record ClusterMap(
         return liveKernels().stream().map(Seat::region).distinct().toList();
     }
 
+    public boolean hasZones() {
+        return nodes.stream().anyMatch(node -> !node.zone.isEmpty());
+    }
+
     public void write(Encoder out) {
+        writeWithoutZones(out);
+        out.list(hasZones() ? nodes : List.<Member>of(), (node, to) -> to.text(node.zone));
+    }
+
+    /** Fingerprints digest these bytes, and the first three releases stored them, so they must never change. */
+    public void writeWithoutZones(Encoder out) {
         out.text(cluster).number(version);
         if (!replaced.isEmpty()) {
             // No directory has zero kernels, so this says that these come first.
@@ -289,6 +321,21 @@ public record ClusterMap(
     }
 
     public static ClusterMap read(Decoder in) {
+        ClusterMap map = readWithoutZones(in);
+        List<String> zones = in.list(from -> from.text().intern());
+        if (zones.isEmpty()) {
+            return map;
+        }
+        if (zones.size() != map.nodes.size()) {
+            throw new MalformedException("the map's zones do not match its nodes");
+        }
+        List<Member> nodes =
+                map.nodes.stream().map(node -> node.inZone(zones.get(node.id))).toList();
+        return new ClusterMap(
+                map.cluster, map.version, map.directoryKernels, nodes, map.kernels, map.heirs, map.replaced);
+    }
+
+    public static ClusterMap readWithoutZones(Decoder in) {
         String cluster = in.text();
         long version = in.number();
         int first = in.count();

@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.oracle.Event;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
@@ -159,7 +160,8 @@ final class LostNodes {
         if (dice.nextBoolean()) {
             String name = "after-" + loss.name();
             world.startNode(name, SURVIVOR);
-            Amendment add = new Amendment.Add(name, SURVIVOR, Host.addressOf(name));
+            Amendment add = new Amendment.Add(
+                    name, SURVIVOR, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name));
             insist(() -> world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add))));
         }
         if (dice.nextBoolean()) {

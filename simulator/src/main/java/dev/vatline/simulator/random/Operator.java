@@ -19,6 +19,7 @@ import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
@@ -38,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,9 @@ final class Operator {
                     Placement.SPREAD.fits(world.map().kernel(0), world.map().nodes());
             soon(() -> amend(new Amendment.Place(isSpread ? Placement.REGION : Placement.SPREAD)));
         }
+        if (setting.getsZonesLate()) {
+            soon(this::giveZones);
+        }
         if (has(Chore.ADD)) {
             soon(() -> add("newcomer", anyFounder()));
         }
@@ -173,6 +178,7 @@ final class Operator {
     /** Comes once the world has healed. */
     void finish() {
         if (setting.chores().isEmpty()) {
+            ZoneCheck.demand(world, world.map(), world.map().liveKernels());
             return;
         }
         if (has(Chore.STOP)) {
@@ -314,7 +320,9 @@ final class Operator {
             problems = reply instanceof AdminReply.Reports reports
                     ? new Health(reports).problems()
                     : List.of(reply.toString());
-            if (problems.isEmpty()) {
+            if (problems.isEmpty() && reply instanceof AdminReply.Reports reports) {
+                ZoneCheck.demand(world, reports.map(), reports.map().liveKernels());
+                ZoneCheck.demand(world, reports.map(), List.of(reports.keepers()));
                 return;
             }
             world.run(Duration.ofSeconds(1));
@@ -325,7 +333,16 @@ final class Operator {
     private CompletableFuture<?> add(String name, SimulatedNode beside) {
         String region = beside.host().region();
         world.startNode(name, region);
-        return amend(new Amendment.Add(name, region, Host.addressOf(name)));
+        return amend(new Amendment.Add(
+                name, region, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name)));
+    }
+
+    /** Neighbours share a zone, so that replicas have to move if there is anywhere better. */
+    private CompletableFuture<?> giveZones() {
+        return amend(new Amendment.Zone(IntStream.range(0, setting.regions() * setting.nodesPerRegion())
+                .mapToObj(node -> new Amendment.Zone.Assignment(
+                        world.nodes().get(node).name(), Zones.inTurn((node + 1) / 2, setting.zones())))
+                .toList()));
     }
 
     private CompletableFuture<?> stop(SimulatedNode node) {

@@ -222,6 +222,20 @@ public record Setting(
         return faults.contains(Fault.BLACKOUT) && seed % 7 == 3;
     }
 
+    /** How many zones a region has. Two cannot keep a majority out of both. */
+    int zones() {
+        return new int[] {0, 0, 0, 2, 3, 3}[new SplittableRandom(seed * 79).nextInt(6)];
+    }
+
+    /** Whether the founders get their zones only among the faults. A restore would need them in its plan. */
+    boolean getsZonesLate() {
+        return zones() > 0
+                && seed % 2 == 1
+                && !chores.isEmpty()
+                && !chores.contains(Chore.BACK_UP)
+                && !chores.contains(Chore.ABANDON);
+    }
+
     boolean hasFiniteProcessors() {
         return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
     }
@@ -256,6 +270,7 @@ public record Setting(
                 .programs(Player.class.getClassLoader())
                 .regions(regionNames().toArray(String[]::new))
                 .nodesPerRegion(nodesPerRegion)
+                .zones(getsZonesLate() ? 0 : zones())
                 .replicas(replicas)
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
         if (replicas == 3

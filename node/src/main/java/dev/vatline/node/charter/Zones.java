@@ -1,0 +1,100 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The rule that keeps a group's majority out of any one zone: a replica goes to a zone of its region that has the fewest of the
+ * group's others.
+ *
+ * <p>A node that is down still counts as a place to go. So a dark zone's replicas wait for it, since rebuilding them would give
+ * another zone the majority. A node with no zone shares one with nobody.
+ *
+ * @param nodes by number
+ */
+public record Zones(List<Member> nodes) {
+    private static final String LETTERS = "abcdefghijklmnopqrstuvwxyz";
+
+    /** The most that {@link #inTurn} can name. */
+    public static final int MOST_LETTERED = LETTERS.length();
+
+    /** Deals a region's nodes to the zones a, b and so on, as local and simulated clusters do. Empty if there are no zones. */
+    public static String inTurn(int rank, int zones) {
+        return zones == 0 ? "" : String.valueOf(LETTERS.charAt(rank % zones));
+    }
+
+    /** Which nodes of a region may hold one more replica beside these. */
+    public Predicate<Integer> mayJoin(List<Integer> replicas, String region) {
+        int fewest = fewestBeside(replicas, region);
+        return node -> countBeside(node, replicas) <= fewest;
+    }
+
+    /** Which nodes of a region may take a replica over: those that the rule allows, and those that are no worse than its own. */
+    public Predicate<Integer> mayTakeOver(Seat seat, int from, String region) {
+        List<Integer> others = othersThan(from, seat);
+        int most = Math.max(fewestBeside(others, region), countBeside(from, others));
+        return node -> countBeside(node, others) <= most;
+    }
+
+    /** The nodes on which a replica would share its zone with fewer of the others. */
+    public Predicate<Integer> isBetterThan(int from, Seat seat) {
+        List<Integer> others = othersThan(from, seat);
+        return node -> countBeside(node, others) < countBeside(from, others);
+    }
+
+    /** A replica that has a better zone in its region. The leader comes last. */
+    public Optional<Integer> misplaced(Seat seat) {
+        return seat.replicas().reversed().stream()
+                .filter(node -> {
+                    List<Integer> others = othersThan(node, seat);
+                    int beside = countBeside(node, others);
+                    return beside > 0
+                            && beside > fewestBeside(others, nodes.get(node).region());
+                })
+                .findFirst();
+    }
+
+    /** The zone whose loss would stop a group, as {@code eu/a}. A lone replica stops with its node, which is no news. */
+    public Optional<String> ableToStop(Seat seat) {
+        List<Integer> replicas = seat.replicas();
+        return replicas.stream()
+                .filter(node -> replicas.size() > 1 && 2 * countBeside(node, replicas) > replicas.size())
+                .map(node -> nodes.get(node).place())
+                .findFirst();
+    }
+
+    /** Whether any node that stays in a region has a zone. */
+    public boolean areUsedIn(String region) {
+        return nodes.stream()
+                .anyMatch(node -> staysIn(region, node) && !node.zone().isEmpty());
+    }
+
+    /** How many of these replicas are in a node's zone. */
+    int countBeside(int node, List<Integer> replicas) {
+        int count = 0;
+        for (int replica : replicas) {
+            count += nodes.get(node).sharesZoneWith(nodes.get(replica)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int fewestBeside(List<Integer> replicas, String region) {
+        return nodes.stream()
+                .filter(node -> staysIn(region, node) && !replicas.contains(node.id()))
+                .mapToInt(node -> countBeside(node.id(), replicas))
+                .min()
+                .orElse(replicas.size());
+    }
+
+    private static boolean staysIn(String region, Member node) {
+        return node.standing() == Standing.ACTIVE && node.region().equals(region);
+    }
+
+    private static List<Integer> othersThan(int node, Seat seat) {
+        return seat.replicas().stream().filter(other -> other != node).toList();
+    }
+}

@@ -1,0 +1,177 @@
+package dev.vatline.node.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Amendment.Zone.Assignment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The planner keeps each group's replicas in different zones. */
+class PlacementByZoneTest {
+    private static final int LONG_ENOUGH = 5 * ModelCluster.DEAD_AFTER_SECONDS;
+
+    private ModelCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabcabc", "aaabbbccc", "aabbccdd", "abca", "aaaaabc"})
+    void foundersMayBeListedInAnyOrder(String zones) {
+        found(zones, 2, 1);
+
+        assertThat(exposed()).isEmpty();
+        assertThat(Charter.decode(cluster.charter.encode())).isEqualTo(cluster.charter);
+    }
+
+    @Test
+    void aDarkZoneIsWaitedForButADeadNodeIsRebuiltInItsZone() {
+        found("abcabc", 1, 1);
+        cluster.down.addAll(List.of("eu-1", "eu-4"));
+        assertThat(cluster.run(LONG_ENOUGH)).isEmpty();
+
+        cluster.down.remove("eu-4");
+        cluster.run(LONG_ENOUGH);
+
+        assertThat(cluster.charter.seats()).noneMatch(seat -> seat.holders().contains(1));
+        assertThat(exposed()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aNodeThatReturnsGetsItsShareBack(int kernelsPerNode) {
+        found("abcabcabc", kernelsPerNode, 1);
+        cluster.down.add("eu-1");
+        cluster.run(LONG_ENOUGH);
+        cluster.down.clear();
+        cluster.run(LONG_ENOUGH);
+
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.replicas().contains(1))
+                .hasSize(3 * kernelsPerNode);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.replicas().getFirst() == 1)
+                .hasSize(kernelsPerNode);
+    }
+
+    @Test
+    void aZoneCanBeDrainedAndAnotherTakeItsPlace() throws Amender.Objection {
+        found("abcab", 1, 1);
+        cluster.amend(new Amendment.Drain("eu-2"));
+        cluster.run(LONG_ENOUGH);
+        assertThat(cluster.charter.map().named("eu-2")).isNull();
+        assertThat(exposed()).hasSize(5);
+
+        cluster.amend(new Amendment.Add("guest", "eu", "d", new Address("guest", 1)));
+        cluster.run(LONG_ENOUGH);
+
+        assertThat(exposed()).isEmpty();
+    }
+
+    @Test
+    void aNewNodeNeedsAZoneAndAReplacementInheritsOne() throws Amender.Objection {
+        found("abc", 1, 1);
+        Address address = new Address("guest", 1);
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Add("guest", "eu", address)))
+                .hasMessageContaining("needs a zone");
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Zone(List.of(new Assignment("eu-0", "a b")))))
+                .hasMessageContaining("a zone's name must be");
+
+        cluster.down.add("eu-1");
+        cluster.run(5);
+        cluster.amend(new Amendment.Replace("eu-1", "guest", address));
+
+        assertThat(cluster.charter.map().named("guest").zone()).isEqualTo("b");
+    }
+
+    @Test
+    void noHistoryEverGivesAZoneAMajority() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            found(List.of("abcabc", "abcaaab", "abcdab", "abc").get(seed % 4), 1 + seed % 3, seed);
+            cluster.work = kernel -> kernel % 5 == 0 ? 0.4 : 0.05;
+            for (int step = 0; step < 25; step++) {
+                changeAtRandom(random, "new-" + step);
+                cluster.settles = random.nextInt(4) > 0;
+                for (int second = random.nextInt(30); second >= 0; second--) {
+                    cluster.run(1);
+                    assertThat(exposed()).as("seed %d, step %d", seed, step).isEmpty();
+                }
+            }
+            cluster.down.clear();
+            cluster.computeFactors.clear();
+            cluster.settles = true;
+            cluster.work = _ -> 0;
+            cluster.run(7 * LONG_ENOUGH);
+
+            assertThat(cluster.run(10)).as("seed %d comes to rest", seed).isEmpty();
+            assertThat(cluster.charter.map().nodes())
+                    .as("seed %d", seed)
+                    .noneMatch(node -> node.standing() == Standing.DRAINING);
+            assertThat(exposed()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    /** Each region keeps a node in each of its zones. */
+    private void changeAtRandom(Random random, String newName) {
+        List<Member> active = cluster.charter.map().nodes().stream()
+                .filter(node -> node.standing() == Standing.ACTIVE)
+                .toList();
+        Member node = active.get(random.nextInt(active.size()));
+        List<String> zone =
+                active.stream().filter(node::sharesZoneWith).map(Member::name).toList();
+        int kernel = random.nextInt(cluster.kernels().size());
+        Address address = new Address(newName, 1);
+        try {
+            switch (random.nextInt(11)) {
+                case 0 -> cluster.amend(new Amendment.Add(newName, node.region(), Zones.inTurn(kernel, 4), address));
+                case 1 ->
+                    cluster.amend(
+                            zone.size() > 1 ? new Amendment.Drain(node.name()) : new Amendment.Keep(List.of(kernel)));
+                case 2 -> {
+                    cluster.down.add(node.name());
+                    cluster.run(5);
+                    cluster.amend(new Amendment.Replace(node.name(), newName, address));
+                }
+                case 3 -> cluster.down.add(node.name());
+                case 4 -> cluster.down.addAll(zone);
+                case 5 -> cluster.amend(new Amendment.Place(Placement.CHOICES.get(kernel % 2)));
+                case 6 -> cluster.computeFactors.put(node.id(), 4);
+                case 7 -> {
+                    cluster.amend(new Amendment.Retire(List.of(kernel), node.region()));
+                    cluster.amend(new Amendment.Emptied(kernel));
+                }
+                default -> cluster.down.clear();
+            }
+        } catch (Amender.Objection objection) {
+            assertThat(objection).message().isNotBlank();
+        }
+    }
+
+    private void found(String zones, int kernelsPerNode, long seed) {
+        cluster = new ModelCluster(
+                new Layout(3, Placement.REGION, kernelsPerNode),
+                zones.chars().mapToObj(Character::toString).toList(),
+                seed);
+    }
+
+    private List<Seat> exposed() {
+        return cluster.charter.seats().stream()
+                .filter(seat -> seat.replicas().stream()
+                                .map(node -> cluster.charter.map().node(node).place())
+                                .distinct()
+                                .count()
+                        < 3)
+                .toList();
+    }
+}
