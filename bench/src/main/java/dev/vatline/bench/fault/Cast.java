@@ -25,10 +25,13 @@ record Cast(LocalNode victim, LocalNode neighbour, LocalNode witness) {
         List<LocalNode> next = Stream.of(cluster.leaderOf(HOT_KERNEL + 1))
                 .filter(region::contains)
                 .toList();
-        List<LocalNode> nearest = Stream.of(List.of(victim), next, region, cluster.nodes())
+        List<LocalNode> atRisk =
+                victim.zone().isEmpty() ? List.of(victim) : cluster.nodesIn(victim.region(), victim.zone());
+        List<LocalNode> nearest = Stream.of(next, region, cluster.nodes())
                 .flatMap(List::stream)
+                .filter(node -> !atRisk.contains(node))
                 .distinct()
                 .toList();
-        return new Cast(victim, nearest.get(1), nearest.get(2));
+        return new Cast(victim, nearest.get(0), nearest.get(1));
     }
 }

@@ -18,7 +18,9 @@ public enum Mishap {
     /** It reaches only its own region. */
     UPLINK,
     /** It and another node of its region lose each other. */
-    PAIR;
+    PAIR,
+    /** Every node of its zone freezes. */
+    ZONE;
 
     /** One whose chains meet this fault. A far chain never passes between two nodes of one region. */
     public Shape usualShape() {

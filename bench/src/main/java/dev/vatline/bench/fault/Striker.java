@@ -49,17 +49,15 @@ final class Striker {
         switch (mishap) {
             case KILL -> {
                 victim.kill();
-                checkSilent(victim);
+                checkSilent(List.of(victim));
             }
-            case PAUSE -> {
-                victim.pause();
-                checkSilent(victim);
-            }
+            case PAUSE -> freeze(List.of(victim));
             case SLOW_DISK -> slowDisk(endNanos);
             case SLOW_NODE -> slowNode(length);
             case RESTART_ALL -> restartAll();
             case UPLINK -> cut(Rule.ELSEWHERE, distantNode());
             case PAIR -> cut(cast.neighbour().name(), cast.neighbour());
+            case ZONE -> freeze(victimsZone());
         }
         OpenLoop.sleepUntil(endNanos);
     }
@@ -69,12 +67,23 @@ final class Striker {
             case KILL -> victim.start();
             case PAUSE, SLOW_NODE -> victim.resume();
             case SLOW_DISK, UPLINK, PAIR -> cluster.setConditions(calm);
+            case ZONE -> victimsZone().forEach(LocalNode::resume);
             case RESTART_ALL -> {}
         }
     }
 
-    private void checkSilent(LocalNode node) {
-        figures.check(witness.health().node(numberOf(node)) == null, node.name() + " still answers");
+    private void freeze(List<LocalNode> nodes) {
+        nodes.forEach(LocalNode::pause);
+        checkSilent(nodes);
+    }
+
+    private List<LocalNode> victimsZone() {
+        return cluster.nodesIn(victim.region(), victim.zone());
+    }
+
+    private void checkSilent(List<LocalNode> nodes) {
+        Health health = witness.health();
+        nodes.forEach(node -> figures.check(health.node(numberOf(node)) == null, node.name() + " still answers"));
     }
 
     /** A log makes one sync at a time, so its count bounds their length. One may be under way at each reading. */

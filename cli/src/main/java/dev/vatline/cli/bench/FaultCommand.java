@@ -8,6 +8,7 @@ import dev.vatline.bench.load.Figures;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,12 +29,16 @@ final class FaultCommand extends Benchmark {
                 "slow-node: it runs at half speed.",
                 "restart-all: every node restarts in turn.",
                 "uplink: it reaches only its own region.",
-                "pair: it and a neighbour lose each other."
+                "pair: it and a neighbour lose each other.",
+                "zone: its whole zone goes silent."
             })
     private Mishap mishap = Mishap.KILL;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
-    private int nodes = 9;
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "How many nodes to start, in three regions. By default 9, or 18 for zone.")
+    private @Nullable Integer nodesOption;
 
     @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
     private boolean spread;
@@ -58,6 +63,7 @@ final class FaultCommand extends Benchmark {
 
     @Override
     Figures measure() {
+        int nodes = Objects.requireNonNullElse(nodesOption, mishap == Mishap.ZONE ? 18 : 9);
         int leastPerRegion = !spread ? 3 : mishap == Mishap.PAIR ? 2 : 1;
         requireWithin("--nodes", nodes, 3L * leastPerRegion, ClusterPlan.MOST_NODES);
         requireWithin("--seconds", seconds, 1, MOST_SECONDS);
@@ -72,6 +78,7 @@ final class FaultCommand extends Benchmark {
                 seed);
         ClusterPlan plan = ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
                 .replicas(3)
+                .zones(mishap == Mishap.ZONE ? Math.min(3, nodes / 3) : 0)
                 .spread(spread)
                 .runningAhead(runAhead)
                 .javaOptions(javaOptions);
