@@ -13,3 +13,13 @@ The other options were rejected by reasoning, and not built:
 | Count only running nodes as places to go | A dark zone's replicas would be rebuilt in the other two, each of which could then stop kernels until all had moved back. |
 | Never allow two replicas in a zone | A region with two zones could have no kernels, and no zone of three could be drained. |
 | Leave founders' zones out of the fingerprint | Zones decide each group's first members, so nodes with different files would accept each other and disagree about those. A running cluster gets its zones by an amendment instead. |
+
+## Five leads from reading the first version
+
+| Lead | Reproduced | Outcome |
+|---|---|---|
+| Draining a zone's last node, or replacing it into another zone, gives one zone a majority. So can calling a move off. | Yes | The first two are refused. A move goes back to its own zone. Only where two moves overlapped and most newcomers may have wrong folders does the group go back to the earliest holders, whatever their zones: they have the data. It is parted again afterwards. |
+| A dead node that is alone in its zone is never rebuilt. | From the code | Kept. Nothing tells it from a dark zone. Rebuilding would protect against a second lost disk meanwhile, but let one zone stop the kernel after the return. |
+| The planner and its checker count nodes with no zone differently, and a zone cannot be removed. | Yes | A region has zones as a whole or not at all, which removed the state and its warning. `NAME=` takes zones away. |
+| The local fault commands go by the founding plan's zones. | From the code | They read the newest map that a node has saved. |
+| Evening leads and evening replicas may undo each other. | No, in 108 loaded histories | A newcomer now gets a follower's replica and the lead in one version, so there is no half-made move to undo. |

@@ -1,5 +1,9 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.Comparator;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.access.Tokens;
@@ -164,9 +168,15 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.region().equals(region)).toList();
     }
 
-    public List<LocalNode> nodesIn(String region, String zone) {
-        return nodesIn(region).stream().filter(node -> node.zone().equals(zone)).toList();
-    }
+    
+
+/** The nodes of each of a region's zones, by the newest map that any node has saved. So it works while all are stopped. */
+public Map<String, List<LocalNode>> zonesOf(String region) {
+return nodes.stream().flatMap(node -> node.savedMap().stream()).max(Comparator.comparingLong(ClusterMap::version)).stream()
+ .flatMap(map -> map.members().stream())
+ .filter(member -> member.region().equals(region) && !member.zone().isEmpty())
+ .collect(Collectors.groupingBy(ClusterMap.Member::zone, TreeMap::new, Collectors.mapping(member -> node(member.name()), Collectors.toList())));
+}
 
     public List<String> regions() {
         return nodes.stream().map(LocalNode::region).distinct().toList();
@@ -254,7 +264,9 @@ public final class LocalCluster implements AutoCloseable {
         start(added, _ -> {});
         for (LocalNode node : added) {
             node.awaitListening();
-            inspector().amend(new Amendment.Add(node.name(), node.region(), node.zone(), node.address()));
+            List<String> zones = List.copyOf(zonesOf(node.region()).keySet());
+String zone = zones.isEmpty() ? "" : zones.get(nodesIn(node.region()).indexOf(node) % zones.size());
+inspector().amend(new Amendment.Add(node.name(), node.region(), zone, node.address()));
         }
     }
 

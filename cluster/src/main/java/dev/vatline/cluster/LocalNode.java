@@ -1,5 +1,11 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.node.migration.Migrations;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.log.store.RocksCheckpoints;
+import dev.vatline.log.Storage;
 import dev.vatline.node.NodeMain;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Processes;
@@ -50,10 +56,12 @@ public final class LocalNode {
         return party.region();
     }
 
-    /** Within its region, as the cluster's plan has it. Empty if that has no zones. */
-    public String zone() {
-        return files.shape().zoneOf(party);
-    }
+    /** The cluster's map as this node last saved it, if it has. */
+Optional<ClusterMap> savedMap() {
+return Optional.of(dataFolder()).filter(Files::isDirectory)
+ .map(data -> new Storage(new RealDisk(data), new RocksCheckpoints()).load(Charter.FILE))
+ .map(saved -> Migrations.readCharter(saved).map());
+}
 
     public Address address() {
         return address;

@@ -10,10 +10,11 @@ import java.util.stream.Stream;
  * The nodes that have a part in a fault.
  *
  * @param victim leads the busiest account
+ * @param zone the victim, and any nodes that share its zone
  * @param neighbour is where chains go next within the victim's region, if that has another node
  * @param witness is asked for the status. It is in that region if it can be, since a cut hides the victim from others.
  */
-record Cast(LocalNode victim, LocalNode neighbour, LocalNode witness) {
+record Cast(LocalNode victim, List<LocalNode> zone, LocalNode neighbour, LocalNode witness) {
     /** The most popular account is in the first kernel. */
     static final int HOT_KERNEL = 0;
 
@@ -25,13 +26,13 @@ record Cast(LocalNode victim, LocalNode neighbour, LocalNode witness) {
         List<LocalNode> next = Stream.of(cluster.leaderOf(HOT_KERNEL + 1))
                 .filter(region::contains)
                 .toList();
-        List<LocalNode> atRisk =
-                victim.zone().isEmpty() ? List.of(victim) : cluster.nodesIn(victim.region(), victim.zone());
+        List<LocalNode> zone =
+                cluster.zonesOf(victim.region()).values().stream().filter(nodes -> nodes.contains(victim)).findFirst().orElse(List.of(victim));
         List<LocalNode> nearest = Stream.of(next, region, cluster.nodes())
                 .flatMap(List::stream)
-                .filter(node -> !atRisk.contains(node))
+                .filter(node -> !zone.contains(node))
                 .distinct()
                 .toList();
-        return new Cast(victim, nearest.get(0), nearest.get(1));
+        return new Cast(victim, zone, nearest.get(0), nearest.get(1));
     }
 }

@@ -57,7 +57,7 @@ final class Striker {
             case RESTART_ALL -> restartAll();
             case UPLINK -> cut(Rule.ELSEWHERE, distantNode());
             case PAIR -> cut(cast.neighbour().name(), cast.neighbour());
-            case ZONE -> freeze(victimsZone());
+            case ZONE -> freeze(cast.zone());
         }
         OpenLoop.sleepUntil(endNanos);
     }
@@ -67,7 +67,7 @@ final class Striker {
             case KILL -> victim.start();
             case PAUSE, SLOW_NODE -> victim.resume();
             case SLOW_DISK, UPLINK, PAIR -> cluster.setConditions(calm);
-            case ZONE -> victimsZone().forEach(LocalNode::resume);
+            case ZONE -> cast.zone().forEach(LocalNode::resume);
             case RESTART_ALL -> {}
         }
     }
@@ -77,9 +77,7 @@ final class Striker {
         checkSilent(nodes);
     }
 
-    private List<LocalNode> victimsZone() {
-        return cluster.nodesIn(victim.region(), victim.zone());
-    }
+    
 
     private void checkSilent(List<LocalNode> nodes) {
         Health health = witness.health();

@@ -114,7 +114,7 @@ public final class NodesCommand {
             @Parameters(
                             arity = "1..*",
                             paramLabel = "NAME=ZONE",
-                            description = "Name a whole region at once, so that no replica moves twice.")
+                            description = "Either all nodes of a region have a zone, or none. NAME= takes one away.")
                     Map<String, String> zones,
             @Mixin Change change)
             throws InterruptedException {

@@ -38,8 +38,8 @@ record Sides(LocalCluster cluster) {
             return cluster.regions().contains(name) ? cluster.nodesIn(name) : List.of(cluster.node(name));
         }
         String[] parts = name.split("/", 2);
-        List<LocalNode> nodes = cluster.nodesIn(parts[0], parts[1]);
-        if (nodes.isEmpty() || parts[1].isEmpty()) {
+        List<LocalNode> nodes = cluster.zonesOf(parts[0]).get(parts[1]);
+        if (nodes == null) {
             throw new IllegalArgumentException(
                     "there is no zone \"" + name + "\"; 'cluster up --zones 3' makes eu/a, eu/b, eu/c and so on");
         }

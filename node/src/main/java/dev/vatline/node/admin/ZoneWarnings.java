@@ -12,12 +12,12 @@ import java.util.stream.Stream;
 
 /** What an operator should know of the zones, in words. */
 public final class ZoneWarnings {
-    private final List<Member> members;
+    
     private final List<Seat> seats;
     private final Zones zones;
 
     public ZoneWarnings(AdminReply.Reports reports) {
-        members = reports.map().members();
+        
         seats = Stream.concat(Stream.of(reports.keepers()), reports.map().liveKernels().stream())
                 .toList();
         zones = new Zones(reports.map().nodes());
@@ -40,7 +40,7 @@ public final class ZoneWarnings {
                 : List.of("these have a replica yet to move to another zone: " + Health.someOf(groups));
     }
 
-    /** Each group that one zone could stop, and the nodes of which that cannot be told. */
+    /** Each group that one zone could stop. */
     List<String> notices() {
         Map<String, List<String>> stopped = new TreeMap<>();
         for (Seat seat : seats) {
@@ -51,20 +51,7 @@ public final class ZoneWarnings {
         List<String> notices = new ArrayList<>();
         stopped.forEach((zone, groups) ->
                 notices.add("the loss of the zone %s would stop %s".formatted(zone, String.join(", ", groups))));
-        List<String> zonedRegions = members.stream()
-                .map(Member::region)
-                .distinct()
-                .filter(zones::areUsedIn)
-                .toList();
-        List<String> unknown = members.stream()
-                .filter(node -> node.zone().isEmpty() && zonedRegions.contains(node.region()))
-                .map(Member::name)
-                .toList();
-        if (!unknown.isEmpty()) {
-            notices.add(
-                    "these nodes have no zone, though others of their region do: %s. See `vatline nodes zone --help`"
-                            .formatted(Health.someOf(unknown)));
-        }
+        
         return notices;
     }
 }

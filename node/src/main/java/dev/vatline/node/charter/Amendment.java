@@ -14,7 +14,7 @@ public sealed interface Amendment {
         }
     }
 
-    /** Puts nodes in zones, all at once, so that no replica moves for a picture that is half drawn. */
+    /** Puts nodes in zones, or takes them out with empty ones. A region gains or loses its zones as a whole. */
     record Zone(List<Assignment> nodes) implements Amendment {
         public record Assignment(String name, String zone) {}
     }

@@ -116,13 +116,9 @@ public final class Founding {
             throw new IllegalArgumentException("replicas that are spread need %d regions, and there are %d"
                     .formatted(layout.replicas(), nodesByRegion.size()));
         }
-        nodesByRegion.forEach((region, members) -> {
-            for (int member : zones.areUsedIn(region) ? members : List.<Integer>of()) {
-                if (nodes.get(member).zone().isEmpty()) {
-                    throw new IllegalArgumentException("%s needs a zone, since other nodes of %s have one"
-                            .formatted(nodes.get(member).name(), region));
-                }
-            }
+        zones.describeGap().ifPresent(gap -> { throw new IllegalArgumentException(gap); });
+nodesByRegion.forEach((region, members) -> {
+            
             if (members.size() < layout.nodesPerRegion()) {
                 throw new IllegalArgumentException(
                         "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set replicas = 1"

@@ -1,5 +1,9 @@
 package dev.vatline.node.charter;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.Set;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -12,7 +16,7 @@ import java.util.function.Predicate;
  * group's others.
  *
  * <p>A node that is down still counts as a place to go. So a dark zone's replicas wait for it, since rebuilding them would give
- * another zone the majority. A node with no zone shares one with nobody.
+ * another zone the majority. In a region with no zones, no node shares one.
  *
  * @param nodes by number
  */
@@ -67,10 +71,28 @@ public record Zones(List<Member> nodes) {
                 .findFirst();
     }
 
-    /** Whether any node that stays in a region has a zone. */
+    /** A region in which the group's majority must share a zone, wherever its replicas go. */
+public Optional<String> tooFewFor(Seat seat) {
+    List<String> regions = seat.replicas().stream().map(node -> nodes.get(node).region()).toList();
+    return regions.stream().distinct().filter(region -> {
+        List<String> zones = staying(region).map(Member::zone).toList();
+        int held = Math.min(Collections.frequency(regions, region), zones.size());
+        return held > 1 && areUsedIn(region) && 2 * Math.ceilDiv(held, Set.copyOf(zones).size()) > regions.size();
+    }).findFirst();
+}
+
+/** Says what is wrong if only some nodes of a region have zones, since nobody could then tell what fails together. */
+public Optional<String> describeGap() {
+    Set<String> zoned = nodes.stream().filter(node -> node.standing() == Standing.ACTIVE && !node.zone().isEmpty()).map(Member::region).collect(Collectors.toSet());
+    return nodes.stream()
+        .filter(node -> node.standing() == Standing.ACTIVE && node.zone().isEmpty() && zoned.contains(node.region()))
+        .map(node -> "%s needs a zone: either all nodes of %s have one, or none".formatted(node.name(), node.region()))
+        .findFirst();
+}
+
+/** Whether any node that stays in a region has a zone. */
     public boolean areUsedIn(String region) {
-        return nodes.stream()
-                .anyMatch(node -> staysIn(region, node) && !node.zone().isEmpty());
+        return staying(region).anyMatch(node -> !node.zone().isEmpty());
     }
 
     /** How many of these replicas are in a node's zone. */
@@ -83,16 +105,14 @@ public record Zones(List<Member> nodes) {
     }
 
     private int fewestBeside(List<Integer> replicas, String region) {
-        return nodes.stream()
-                .filter(node -> staysIn(region, node) && !replicas.contains(node.id()))
+        return staying(region).filter(node -> !replicas.contains(node.id()))
                 .mapToInt(node -> countBeside(node.id(), replicas))
                 .min()
                 .orElse(replicas.size());
     }
 
-    private static boolean staysIn(String region, Member node) {
-        return node.standing() == Standing.ACTIVE && node.region().equals(region);
-    }
+    private Stream<Member> staying(String region) {
+return nodes.stream().filter(node -> node.standing() == Standing.ACTIVE && node.region().equals(region)); }
 
     private static List<Integer> othersThan(int node, Seat seat) {
         return seat.replicas().stream().filter(other -> other != node).toList();

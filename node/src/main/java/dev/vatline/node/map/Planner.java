@@ -89,7 +89,7 @@ final class Planner {
         for (String region : planner.usableByRegion.keySet()) {
             planner.addKernels(region);
             planner.evenReplicas(region);
-            planner.moveLeader(region);
+            planner.moveLeaders(region);
         }
         planner.removeDrained();
         return planner.decisions;
@@ -294,13 +294,16 @@ final class Planner {
         byZone.forEach(givers -> byZone.forEach(takers -> evenReplicas(givers, takers)));
     }
 
-    /** Moves one replica from the fullest node to the emptiest, if that brings them closer and their leads no further apart. */
-    private void evenReplicas(List<Integer> givers, List<Integer> takers) {
-        int from = Collections.max(givers, Comparator.comparingInt(node -> replicasOn[node]));
-        int to = Collections.min(takers, fewest(replicasOn));
-        if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) {
-            return;
-        }
+    /** Moves one replica from each of the fullest nodes to one of the emptiest. */
+private void evenReplicas(List<Integer> givers, List<Integer> takers) {
+for (int from : withMost(replicasOn, givers)) {
+ int to = Collections.min(takers, fewest(replicasOn));
+ if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) { return; }
+ giveReplica(from, to);
+} }
+
+/** It leaves their leads no further apart. */
+private void giveReplica(int from, int to) {
         boolean giveLead = ledBy[from] > ledBy[to];
         draft.kernels().stream()
                 .filter(seat ->
@@ -312,31 +315,38 @@ final class Planner {
                 .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
     }
 
-    /** Copies a kernel to the idlest node, when no swap of a leader with its own follower can help. */
-    private void moveLeader(String region) {
-        int from = Collections.max(usable(region), Comparator.comparingInt(node -> ledBy[node]));
-        int to = Collections.min(usable(region), fewest(ledBy));
-        if (ledBy[from] - ledBy[to] >= 2 && usable(region).stream().allMatch(node -> arrivingAt[node] == 0)) {
-            draft.liveKernels().stream()
-                    .filter(seat -> seat.replicas().getFirst() == from
-                            && !seat.replicas().contains(to))
-                    .map(seat -> new Shift(seat, from, to))
-                    .filter(this::mayEven)
-                    .flatMap(this::waysToMake)
-                    .findFirst()
-                    .ifPresent(shift -> make(shift, TOO_MANY_LEADS));
-        }
-    }
+    /** Copies kernels to the idlest nodes, when no swap of a leader with its own follower can help. */
+private void moveLeaders(String region) {
+if (usable(region).stream().anyMatch(node -> arrivingAt[node] > 0)) { return; }
+for (int from : withMost(ledBy, usable(region))) {
+  int to = Collections.min(usable(region), fewest(ledBy));
+  if (ledBy[from] - ledBy[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) { return; }
+  draft.liveKernels().stream()
+    .filter(seat -> seat.replicas().getFirst() == from && !seat.replicas().contains(to))
+    .map(seat -> new Shift(seat, from, to))
+    .filter(this::mayEven)
+    .flatMap(this::copiesFor)
+    .findFirst()
+    .ifPresent(copy -> {
+      make(copy, TOO_MANY_LEADS);
+      if (copy.from() != from) { make(new Shift(copy.result(), from, to), TOO_MANY_LEADS); }
+    });
+} }
 
-    /** A node that may not replace the leader replaces the follower in its own zone, and {@link #swapLeaders} does the rest. */
-    private Stream<Shift> waysToMake(Shift ofLead) {
-        return ofLead.seat().replicas().stream()
-                .filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
-                .map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
-                .filter(this::suitsZones);
-    }
+/** A new leader that may not replace the old one replaces the follower in its own zone. */
+private Stream<Shift> copiesFor(Shift ofLead) {
+return ofLead.seat().replicas().stream()
+.filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
+.map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
+.filter(this::suitsZones);
+}
 
-    private boolean suitsZones(Shift shift) {
+private static List<Integer> withMost(int[] counts, List<Integer> nodes) {
+int most = nodes.stream().mapToInt(node -> counts[node]).max().orElse(0);
+return nodes.stream().filter(node -> counts[node] == most).toList();
+}
+
+private boolean suitsZones(Shift shift) {
         return zones.mayTakeOver(shift.seat(), shift.from(), draft.regionOf(shift.to()))
                 .test(shift.to());
     }

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import java.util.Comparator;
 import dev.vatline.node.balance.Shift;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
@@ -37,14 +38,14 @@ record Retreats(CharterDraft draft, CheckIns roll) {
                             /* leaving= */ seat.replicas())
                     : seat;
         }
-        // A seat does not say which replicas are new, so each region keeps its count where it can.
+        // A seat does not say which replicas are new, so each region and zone keeps its count where it can.
         boolean mayChangeRegion = seat.kernel() != Charter.KEEPERS && draft.layout.placement() == Placement.REGION;
         List<Integer> left = new ArrayList<>(doubtful);
         Seat back = seat;
         for (int to : sound) {
             Optional<Integer> from = left.stream()
                     .filter(node -> draft.regionOf(node).equals(draft.regionOf(to)))
-                    .findFirst()
+.max(Comparator.comparing(node -> draft.nodes.get(node).sharesZoneWith(draft.nodes.get(to))))
                     .or(() -> mayChangeRegion ? left.stream().findFirst() : Optional.empty());
             if (from.isPresent()) {
                 left.removeIf(from.get()::equals);

@@ -62,6 +62,7 @@ final class Operator {
     private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
+private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
     private @Nullable RetiringOperator retiring;
@@ -125,9 +126,7 @@ final class Operator {
                     Placement.SPREAD.fits(world.map().kernel(0), world.map().nodes());
             soon(() -> amend(new Amendment.Place(isSpread ? Placement.REGION : Placement.SPREAD)));
         }
-        if (setting.getsZonesLate()) {
-            soon(this::giveZones);
-        }
+        if (setting.getsZonesLate()) { soon(this::giveZones); zoned = unfinished.getLast(); }
         if (has(Chore.ADD)) {
             soon(() -> add("newcomer", anyFounder()));
         }
@@ -330,18 +329,25 @@ final class Operator {
         throw world.failure("the cluster never became healthy: " + problems);
     }
 
-    private CompletableFuture<?> add(String name, SimulatedNode beside) {
+    /** The new node is in the zone of the other, so that it can take its place. */
+private CompletableFuture<?> add(String name, SimulatedNode beside) {
         String region = beside.host().region();
         world.startNode(name, region);
-        return amend(new Amendment.Add(
-                name, region, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name)));
+        
+return zoned.thenCompose(_ -> {
+String zone =  zoneOfFounder(world.nodes().indexOf(beside));
+return amend(new Amendment.Add(name, region, zone, Host.addressOf(name))); });
     }
 
-    /** Neighbours share a zone, so that replicas have to move if there is anywhere better. */
+    /** Where zones come late, neighbours share one, so that replicas have to move if there is anywhere better. */
+private String zoneOfFounder(int node) {
+return Zones.inTurn(setting.getsZonesLate() ? (node + 1) / 2 : node % setting.nodesPerRegion(), setting.zones());
+}
+
     private CompletableFuture<?> giveZones() {
         return amend(new Amendment.Zone(IntStream.range(0, setting.regions() * setting.nodesPerRegion())
                 .mapToObj(node -> new Amendment.Zone.Assignment(
-                        world.nodes().get(node).name(), Zones.inTurn((node + 1) / 2, setting.zones())))
+                        world.nodes().get(node).name(), zoneOfFounder(node)))
                 .toList()));
     }
 

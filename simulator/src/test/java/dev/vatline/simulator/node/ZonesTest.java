@@ -70,9 +70,7 @@ class ZonesTest {
     @Test
     void statusNamesWhatOneZoneCouldStop() {
         start(1, 0);
-        giveZones("a");
-        assertThat(operator.health().notices())
-                .anyMatch(notice -> notice.contains("have no zone") && notice.contains("east-1"));
+        
 
         giveZones("aaaaaab");
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -45,7 +47,22 @@ class SavedReplicasTest {
         finishWork(data);
     }
 
-    /** If this passes and the other does not, a format has changed. */
+    @Test
+void aSavedClusterIsGivenZonesAndKeepsThem(@TempDir Path data) throws IOException {
+SavedFolders.copy("format-3-replicated", data);
+try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(18)))) {
+cluster.settle();
+var zones = new Amendment.Zone(IntStream.range(0, 3).mapToObj(node -> new Amendment.Zone.Assignment("east-" + node, "rack-" + node)).toList());
+assertThat(cluster.ask(new AdminRequest.Amend(zones))).isInstanceOf(AdminReply.Done.class);
+cluster.settle();
+}
+try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(19)))) {
+cluster.runUntil(cluster::isEven);
+assertThat(cluster.charters().map(charter -> charter.map().node(2).zone())).containsOnly("rack-2");
+}
+}
+
+/** If this passes and the other does not, a format has changed. */
     @Test
     void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
         deployAndUpgrade(data);
