@@ -92,3 +92,9 @@ At three times the peak load, nine machines went through 20 power cuts, six of t
 
 At peak load, destroying a machine cost the worst chain 1,261 ms on 102 nodes. It cost 1,311 ms on 30
 nodes when the kernel that it led held 2 GiB.
+
+## A frozen region is not a destroyed one
+
+"Destroy a region and restart" froze the region, and restarted another node 6 s later. The cluster then waited for an operator. This machine's TCP still answered for the frozen
+processes, so they kept their votes for 15 s, as the manual says of frozen nodes. A destroyed machine answers nothing, so the region is now cut off as well, and killed after 3 s.
+The restart still comes at 6 s. Seed 5 fails without that, and passes with it.

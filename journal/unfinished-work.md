@@ -7,7 +7,6 @@ A feature lands whole or not at all. These commits are ancestors of main, but no
 | 22f6692f, 21203e87 | Zones: a node's zone, one rule for every placement, warnings in `status`, random runs and an audit setting | The linter, the whole suite, its audit setting, a release's folders, and the leads below |
 | e91b398a | `bench fault zone` | Zones, the linter and a run of its test |
 | 39681547 | Each benchmark's command beside its code, and less plumbing in the tools: about 200 lines fewer | A run of the whole suite |
-| eaedfbc6 | `chaos` cuts off the region that it destroys, where a frozen one still answered TCP and kept its vote | A review, and a run of its test |
 
 ## Leads in the zones' code
 

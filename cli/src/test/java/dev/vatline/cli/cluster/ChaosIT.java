@@ -31,6 +31,15 @@ class ChaosIT {
     }
 
     @Test
+    void aNodeRestartsWithNoOperatorAfterARegionIsDestroyed() throws Exception {
+        JsonNode report = Launcher.packaged(folder)
+                .succeed("chaos --nodes 3 --spread --faults destroy --seconds 45 --hold 1 --rate 15 --seed 5 --json")
+                .json();
+        assertThat(report.get("violations").asInt()).isZero();
+        assertThat(report.get("forms").toString()).contains("destroy a region and restart");
+    }
+
+    @Test
     void packetsThatAreReallyLostCostNoAnswer() throws Exception {
         assumeTrue(canMakeATunnelInANamespace(), "this machine gives no network namespace with a tunnel");
         Launcher vatline = Launcher.packaged(folder);

@@ -1,5 +1,6 @@
 package dev.vatline.bench.chaos.fault;
 
+import dev.vatline.bench.load.OpenLoop;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +28,9 @@ public final class Faults {
 
     /** By now every group has an elected leader, and has taken the vote from its member that is lost. */
     private static final Duration SETTLING = Duration.ofSeconds(6);
+
+    /** After this long, TCP tells a node that a destroyed machine acknowledges nothing. */
+    private static final Duration UNNOTICED = Duration.ofSeconds(3);
 
     private final LocalCluster cluster;
     private final List<LocalNode> victims;
@@ -114,7 +117,11 @@ public final class Faults {
         return forms;
     }
 
-    /** A region is frozen for as long as it is away, since a destroyed machine does not close its connections. */
+    /**
+     * A region is frozen, since a destroyed machine does not close its connections. But this machine's TCP still answers for a
+     * frozen process, which then keeps its vote for 15 s. So before another node restarts, the region is also cut off, and is
+     * killed when its silence would have been noticed.
+     */
     private List<Fault> destructions(LocalNode node) {
         Fault one = new Fault("destroy a node and its disk", node.name(), node::destroy, node::start);
         if (!cluster.shape().isSpread() || !victims.containsAll(cluster.nodes())) {
@@ -126,8 +133,12 @@ public final class Faults {
         LocalNode restarted = others.get(random.nextInt(others.size()));
         Runnable freeze = () -> region.forEach(LocalNode::pause);
         Runnable freezeAndRestart = () -> {
+            long restartNanos = System.nanoTime() + SETTLING.toNanos();
             freeze.run();
-            LockSupport.parkNanos(SETTLING.toNanos());
+            region.forEach(lost -> cluster.setConditions(cluster.conditions().withPartition(lost.name(), Rule.ANYONE)));
+            OpenLoop.sleep(UNNOTICED);
+            region.forEach(LocalNode::kill);
+            OpenLoop.sleepUntil(restartNanos);
             restarted.kill();
             restarted.start();
             restarted.awaitListening();
@@ -135,6 +146,7 @@ public final class Faults {
         };
         Runnable replace = () -> {
             region.forEach(LocalNode::destroy);
+            setWeather();
             region.forEach(LocalNode::start);
         };
         return List.of(
