@@ -73,7 +73,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 | [Tools that tell the truth](tools-that-tell-the-truth.md) | Figures in the console and `status` that looked complete, and knowing that a trace still waits |
-| [Work that is in the history only](unfinished-work.md) | Zones and two smaller changes that are not in the product |
+| [Work that is in the history only](unfinished-work.md) | A tidying of the benchmarks that is not in the product |
 | [The size of the source](size-of-the-source.md) | Why the source did not shrink, what restructuring saved, and what was left |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 

@@ -1,9 +1,5 @@
 package dev.vatline.cluster;
 
-import dev.vatline.platform.wire.ClusterMap;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Comparator;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.access.Tokens;
@@ -16,15 +12,19 @@ import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,15 +168,20 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.region().equals(region)).toList();
     }
 
-    
-
-/** The nodes of each of a region's zones, by the newest map that any node has saved. So it works while all are stopped. */
-public Map<String, List<LocalNode>> zonesOf(String region) {
-return nodes.stream().flatMap(node -> node.savedMap().stream()).max(Comparator.comparingLong(ClusterMap::version)).stream()
- .flatMap(map -> map.members().stream())
- .filter(member -> member.region().equals(region) && !member.zone().isEmpty())
- .collect(Collectors.groupingBy(ClusterMap.Member::zone, TreeMap::new, Collectors.mapping(member -> node(member.name()), Collectors.toList())));
-}
+    /** The nodes of each of a region's zones, by the newest map that any node has saved. So it works while all are stopped. */
+    public Map<String, List<LocalNode>> zonesOf(String region) {
+        return nodes.stream()
+                .flatMap(node -> node.savedMap().stream())
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .stream()
+                .flatMap(map -> map.members().stream())
+                .filter(member ->
+                        member.region().equals(region) && !member.zone().isEmpty())
+                .collect(Collectors.groupingBy(
+                        ClusterMap.Member::zone,
+                        TreeMap::new,
+                        Collectors.mapping(member -> node(member.name()), Collectors.toList())));
+    }
 
     public List<String> regions() {
         return nodes.stream().map(LocalNode::region).distinct().toList();
@@ -265,8 +270,9 @@ return nodes.stream().flatMap(node -> node.savedMap().stream()).max(Comparator.c
         for (LocalNode node : added) {
             node.awaitListening();
             List<String> zones = List.copyOf(zonesOf(node.region()).keySet());
-String zone = zones.isEmpty() ? "" : zones.get(nodesIn(node.region()).indexOf(node) % zones.size());
-inspector().amend(new Amendment.Add(node.name(), node.region(), zone, node.address()));
+            String zone =
+                    zones.isEmpty() ? "" : zones.get(nodesIn(node.region()).indexOf(node) % zones.size());
+            inspector().amend(new Amendment.Add(node.name(), node.region(), zone, node.address()));
         }
     }
 

@@ -1,15 +1,15 @@
 package dev.vatline.cluster;
 
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.node.migration.Migrations;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.platform.disk.RealDisk;
-import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.log.Storage;
+import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.node.NodeMain;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.migration.Migrations;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Processes;
+import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.Party;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -57,11 +57,12 @@ public final class LocalNode {
     }
 
     /** The cluster's map as this node last saved it, if it has. */
-Optional<ClusterMap> savedMap() {
-return Optional.of(dataFolder()).filter(Files::isDirectory)
- .map(data -> new Storage(new RealDisk(data), new RocksCheckpoints()).load(Charter.FILE))
- .map(saved -> Migrations.readCharter(saved).map());
-}
+    Optional<ClusterMap> savedMap() {
+        return Optional.of(dataFolder())
+                .filter(Files::isDirectory)
+                .map(data -> new Storage(new RealDisk(data), new RocksCheckpoints()).load(Charter.FILE))
+                .map(saved -> Migrations.readCharter(saved).map());
+    }
 
     public Address address() {
         return address;

@@ -26,8 +26,10 @@ record Cast(LocalNode victim, List<LocalNode> zone, LocalNode neighbour, LocalNo
         List<LocalNode> next = Stream.of(cluster.leaderOf(HOT_KERNEL + 1))
                 .filter(region::contains)
                 .toList();
-        List<LocalNode> zone =
-                cluster.zonesOf(victim.region()).values().stream().filter(nodes -> nodes.contains(victim)).findFirst().orElse(List.of(victim));
+        List<LocalNode> zone = cluster.zonesOf(victim.region()).values().stream()
+                .filter(nodes -> nodes.contains(victim))
+                .findFirst()
+                .orElse(List.of(victim));
         List<LocalNode> nearest = Stream.of(next, region, cluster.nodes())
                 .flatMap(List::stream)
                 .filter(node -> !zone.contains(node))

@@ -77,8 +77,6 @@ final class Striker {
         checkSilent(nodes);
     }
 
-    
-
     private void checkSilent(List<LocalNode> nodes) {
         Health health = witness.health();
         nodes.forEach(node -> figures.check(health.node(numberOf(node)) == null, node.name() + " still answers"));

@@ -122,7 +122,7 @@ public final class NodesCommand {
                 .map(entry -> new Amendment.Zone.Assignment(entry.getKey(), entry.getValue()))
                 .toList();
         change.operator.amend(new Amendment.Zone(assignments));
-return change.watch(
+        return change.watch(
                 reports -> reports.map().members().stream()
                                 .allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
                         && new ZoneWarnings(reports).isSettled(),

@@ -2,7 +2,6 @@ package dev.vatline.node.admin;
 
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Zones;
-import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +11,12 @@ import java.util.stream.Stream;
 
 /** What an operator should know of the zones, in words. */
 public final class ZoneWarnings {
-    
+
     private final List<Seat> seats;
     private final Zones zones;
 
     public ZoneWarnings(AdminReply.Reports reports) {
-        
+
         seats = Stream.concat(Stream.of(reports.keepers()), reports.map().liveKernels().stream())
                 .toList();
         zones = new Zones(reports.map().nodes());
@@ -51,7 +50,7 @@ public final class ZoneWarnings {
         List<String> notices = new ArrayList<>();
         stopped.forEach((zone, groups) ->
                 notices.add("the loss of the zone %s would stop %s".formatted(zone, String.join(", ", groups))));
-        
+
         return notices;
     }
 }

@@ -116,9 +116,10 @@ public final class Founding {
             throw new IllegalArgumentException("replicas that are spread need %d regions, and there are %d"
                     .formatted(layout.replicas(), nodesByRegion.size()));
         }
-        zones.describeGap().ifPresent(gap -> { throw new IllegalArgumentException(gap); });
-nodesByRegion.forEach((region, members) -> {
-            
+        zones.describeGap().ifPresent(gap -> {
+            throw new IllegalArgumentException(gap);
+        });
+        nodesByRegion.forEach((region, members) -> {
             if (members.size() < layout.nodesPerRegion()) {
                 throw new IllegalArgumentException(
                         "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set replicas = 1"

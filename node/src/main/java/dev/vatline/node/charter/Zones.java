@@ -1,15 +1,15 @@
 package dev.vatline.node.charter;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Set;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The rule that keeps a group's majority out of any one zone: a replica goes to a zone of its region that has the fewest of the
@@ -72,25 +72,37 @@ public record Zones(List<Member> nodes) {
     }
 
     /** A region in which the group's majority must share a zone, wherever its replicas go. */
-public Optional<String> tooFewFor(Seat seat) {
-    List<String> regions = seat.replicas().stream().map(node -> nodes.get(node).region()).toList();
-    return regions.stream().distinct().filter(region -> {
-        List<String> zones = staying(region).map(Member::zone).toList();
-        int held = Math.min(Collections.frequency(regions, region), zones.size());
-        return held > 1 && areUsedIn(region) && 2 * Math.ceilDiv(held, Set.copyOf(zones).size()) > regions.size();
-    }).findFirst();
-}
+    public Optional<String> tooFewFor(Seat seat) {
+        List<String> regions =
+                seat.replicas().stream().map(node -> nodes.get(node).region()).toList();
+        return regions.stream()
+                .distinct()
+                .filter(region -> {
+                    List<String> zones = staying(region).map(Member::zone).toList();
+                    int held = Math.min(Collections.frequency(regions, region), zones.size());
+                    return held > 1
+                            && areUsedIn(region)
+                            && 2 * Math.ceilDiv(held, Set.copyOf(zones).size()) > regions.size();
+                })
+                .findFirst();
+    }
 
-/** Says what is wrong if only some nodes of a region have zones, since nobody could then tell what fails together. */
-public Optional<String> describeGap() {
-    Set<String> zoned = nodes.stream().filter(node -> node.standing() == Standing.ACTIVE && !node.zone().isEmpty()).map(Member::region).collect(Collectors.toSet());
-    return nodes.stream()
-        .filter(node -> node.standing() == Standing.ACTIVE && node.zone().isEmpty() && zoned.contains(node.region()))
-        .map(node -> "%s needs a zone: either all nodes of %s have one, or none".formatted(node.name(), node.region()))
-        .findFirst();
-}
+    /** Says what is wrong if only some nodes of a region have zones, since nobody could then tell what fails together. */
+    public Optional<String> describeGap() {
+        Set<String> zoned = nodes.stream()
+                .filter(node ->
+                        node.standing() == Standing.ACTIVE && !node.zone().isEmpty())
+                .map(Member::region)
+                .collect(Collectors.toSet());
+        return nodes.stream()
+                .filter(node ->
+                        node.standing() == Standing.ACTIVE && node.zone().isEmpty() && zoned.contains(node.region()))
+                .map(node -> "%s needs a zone: either all nodes of %s have one, or none"
+                        .formatted(node.name(), node.region()))
+                .findFirst();
+    }
 
-/** Whether any node that stays in a region has a zone. */
+    /** Whether any node that stays in a region has a zone. */
     public boolean areUsedIn(String region) {
         return staying(region).anyMatch(node -> !node.zone().isEmpty());
     }
@@ -105,14 +117,18 @@ public Optional<String> describeGap() {
     }
 
     private int fewestBeside(List<Integer> replicas, String region) {
-        return staying(region).filter(node -> !replicas.contains(node.id()))
+        return staying(region)
+                .filter(node -> !replicas.contains(node.id()))
                 .mapToInt(node -> countBeside(node.id(), replicas))
                 .min()
                 .orElse(replicas.size());
     }
 
     private Stream<Member> staying(String region) {
-return nodes.stream().filter(node -> node.standing() == Standing.ACTIVE && node.region().equals(region)); }
+        return nodes.stream()
+                .filter(node ->
+                        node.standing() == Standing.ACTIVE && node.region().equals(region));
+    }
 
     private static List<Integer> othersThan(int node, Seat seat) {
         return seat.replicas().stream().filter(other -> other != node).toList();

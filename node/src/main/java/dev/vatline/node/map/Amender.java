@@ -49,9 +49,14 @@ final class Amender {
         switch (amendment) {
             case Amendment.Add add -> amender.add(add.name(), add.region(), add.zone(), add.address());
             case Amendment.Zone zone -> amender.assign(zone.nodes());
-            case Amendment.Drain(String name) -> { amender.drain(amender.existing(name)); amender.requireEnoughZones(charter, name); }
-            case Amendment.Replace replace ->
-                { amender.replace(amender.existing(replace.dead()), replace.name(), replace.zone(), replace.address()); amender.requireEnoughZones(charter, replace.dead()); }
+            case Amendment.Drain(String name) -> {
+                amender.drain(amender.existing(name));
+                amender.requireEnoughZones(charter, name);
+            }
+            case Amendment.Replace replace -> {
+                amender.replace(amender.existing(replace.dead()), replace.name(), replace.zone(), replace.address());
+                amender.requireEnoughZones(charter, replace.dead());
+            }
             case Amendment.Issue(Token token) -> amender.tokens.issue(token);
             case Amendment.Widen widen -> amender.tokens.widen(widen.more());
             case Amendment.Revoke(String name) -> amender.tokens.revoke(name);
@@ -92,37 +97,50 @@ final class Amender {
         if (draft.nodes.size() >= MAX_NODES) {
             throw new Objection("a cluster can have had at most %d nodes".formatted(MAX_NODES));
         }
-        
+
         draft.nodes.add(new Member(draft.nodes.size(), name, region, zone, address, Standing.ACTIVE));
-requireWholeZones();
+        requireWholeZones();
     }
 
     private void assign(List<Amendment.Zone.Assignment> assignments) throws Objection {
         for (Amendment.Zone.Assignment assignment : assignments) {
             requireZoneName(assignment.zone());
-draft.put(existing(assignment.name()).inZone(assignment.zone())); }
-requireWholeZones(); }
+            draft.put(existing(assignment.name()).inZone(assignment.zone()));
+        }
+        requireWholeZones();
+    }
 
-private static void requireZoneName(String zone) throws Objection {
-if (!zone.isEmpty()) { requireLabel("a zone's name", zone); } }
+    private static void requireZoneName(String zone) throws Objection {
+        if (!zone.isEmpty()) {
+            requireLabel("a zone's name", zone);
+        }
+    }
 
-private void requireWholeZones() throws Objection {
-Optional<String> gap = new Zones(draft.nodes).describeGap();
-if (gap.isPresent()) { throw new Objection(gap.get()); } }
+    private void requireWholeZones() throws Objection {
+        Optional<String> gap = new Zones(draft.nodes).describeGap();
+        if (gap.isPresent()) {
+            throw new Objection(gap.get());
+        }
+    }
 
-/** No node may leave if a group that outlives any one zone would then have its majority in one. */
-private void requireEnoughZones(Charter old, String leaver) throws Objection {
-Zones before = new Zones(old.map().nodes());
-Zones after = new Zones(draft.nodes);
-for (Seat seat : draft.liveSeats()) {
-  Optional<String> region = after.tooFewFor(seat);
-  if (region.isPresent() && before.tooFewFor(seat).isEmpty()
-      && retirements.destinationOf(seat).filter(other -> !other.equals(region.get())).isEmpty()) {
-    throw new Objection(
-      "without %1$s, %2$s would have too few zones, and the loss of one would stop %3$s: add a node in another zone first. To do without that zone, put %1$s in another with `vatline nodes zone`"
-      .formatted(leaver, region.get(), Charter.show(seat.kernel())));
-  }
-} }
+    /** No node may leave if a group that outlives any one zone would then have its majority in one. */
+    private void requireEnoughZones(Charter old, String leaver) throws Objection {
+        Zones before = new Zones(old.map().nodes());
+        Zones after = new Zones(draft.nodes);
+        for (Seat seat : draft.liveSeats()) {
+            Optional<String> region = after.tooFewFor(seat);
+            if (region.isPresent()
+                    && before.tooFewFor(seat).isEmpty()
+                    && retirements
+                            .destinationOf(seat)
+                            .filter(other -> !other.equals(region.get()))
+                            .isEmpty()) {
+                throw new Objection(
+                        "without %1$s, %2$s would have too few zones, and the loss of one would stop %3$s: add a node in another zone first. To do without that zone, put %1$s in another with `vatline nodes zone`"
+                                .formatted(leaver, region.get(), Charter.show(seat.kernel())));
+            }
+        }
+    }
 
     private void drain(Member node) throws Objection {
         if (node.standing() != Standing.ACTIVE) {

@@ -295,15 +295,18 @@ final class Planner {
     }
 
     /** Moves one replica from each of the fullest nodes to one of the emptiest. */
-private void evenReplicas(List<Integer> givers, List<Integer> takers) {
-for (int from : withMost(replicasOn, givers)) {
- int to = Collections.min(takers, fewest(replicasOn));
- if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) { return; }
- giveReplica(from, to);
-} }
+    private void evenReplicas(List<Integer> givers, List<Integer> takers) {
+        for (int from : withMost(replicasOn, givers)) {
+            int to = Collections.min(takers, fewest(replicasOn));
+            if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) {
+                return;
+            }
+            giveReplica(from, to);
+        }
+    }
 
-/** It leaves their leads no further apart. */
-private void giveReplica(int from, int to) {
+    /** It leaves their leads no further apart. */
+    private void giveReplica(int from, int to) {
         boolean giveLead = ledBy[from] > ledBy[to];
         draft.kernels().stream()
                 .filter(seat ->
@@ -316,37 +319,45 @@ private void giveReplica(int from, int to) {
     }
 
     /** Copies kernels to the idlest nodes, when no swap of a leader with its own follower can help. */
-private void moveLeaders(String region) {
-if (usable(region).stream().anyMatch(node -> arrivingAt[node] > 0)) { return; }
-for (int from : withMost(ledBy, usable(region))) {
-  int to = Collections.min(usable(region), fewest(ledBy));
-  if (ledBy[from] - ledBy[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) { return; }
-  draft.liveKernels().stream()
-    .filter(seat -> seat.replicas().getFirst() == from && !seat.replicas().contains(to))
-    .map(seat -> new Shift(seat, from, to))
-    .filter(this::mayEven)
-    .flatMap(this::copiesFor)
-    .findFirst()
-    .ifPresent(copy -> {
-      make(copy, TOO_MANY_LEADS);
-      if (copy.from() != from) { make(new Shift(copy.result(), from, to), TOO_MANY_LEADS); }
-    });
-} }
+    private void moveLeaders(String region) {
+        if (usable(region).stream().anyMatch(node -> arrivingAt[node] > 0)) {
+            return;
+        }
+        for (int from : withMost(ledBy, usable(region))) {
+            int to = Collections.min(usable(region), fewest(ledBy));
+            if (ledBy[from] - ledBy[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) {
+                return;
+            }
+            draft.liveKernels().stream()
+                    .filter(seat -> seat.replicas().getFirst() == from
+                            && !seat.replicas().contains(to))
+                    .map(seat -> new Shift(seat, from, to))
+                    .filter(this::mayEven)
+                    .flatMap(this::copiesFor)
+                    .findFirst()
+                    .ifPresent(copy -> {
+                        make(copy, TOO_MANY_LEADS);
+                        if (copy.from() != from) {
+                            make(new Shift(copy.result(), from, to), TOO_MANY_LEADS);
+                        }
+                    });
+        }
+    }
 
-/** A new leader that may not replace the old one replaces the follower in its own zone. */
-private Stream<Shift> copiesFor(Shift ofLead) {
-return ofLead.seat().replicas().stream()
-.filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
-.map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
-.filter(this::suitsZones);
-}
+    /** A new leader that may not replace the old one replaces the follower in its own zone. */
+    private Stream<Shift> copiesFor(Shift ofLead) {
+        return ofLead.seat().replicas().stream()
+                .filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
+                .map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
+                .filter(this::suitsZones);
+    }
 
-private static List<Integer> withMost(int[] counts, List<Integer> nodes) {
-int most = nodes.stream().mapToInt(node -> counts[node]).max().orElse(0);
-return nodes.stream().filter(node -> counts[node] == most).toList();
-}
+    private static List<Integer> withMost(int[] counts, List<Integer> nodes) {
+        int most = nodes.stream().mapToInt(node -> counts[node]).max().orElse(0);
+        return nodes.stream().filter(node -> counts[node] == most).toList();
+    }
 
-private boolean suitsZones(Shift shift) {
+    private boolean suitsZones(Shift shift) {
         return zones.mayTakeOver(shift.seat(), shift.from(), draft.regionOf(shift.to()))
                 .test(shift.to());
     }

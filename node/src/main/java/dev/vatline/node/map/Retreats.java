@@ -1,11 +1,11 @@
 package dev.vatline.node.map;
 
-import java.util.Comparator;
 import dev.vatline.node.balance.Shift;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,7 +45,7 @@ record Retreats(CharterDraft draft, CheckIns roll) {
         for (int to : sound) {
             Optional<Integer> from = left.stream()
                     .filter(node -> draft.regionOf(node).equals(draft.regionOf(to)))
-.max(Comparator.comparing(node -> draft.nodes.get(node).sharesZoneWith(draft.nodes.get(to))))
+                    .max(Comparator.comparing(node -> draft.nodes.get(node).sharesZoneWith(draft.nodes.get(to))))
                     .or(() -> mayChangeRegion ? left.stream().findFirst() : Optional.empty());
             if (from.isPresent()) {
                 left.removeIf(from.get()::equals);

@@ -3,8 +3,6 @@ package dev.vatline.node.map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.platform.wire.ClusterMap;
-import java.util.BitSet;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Amendment.Zone.Assignment;
 import dev.vatline.node.charter.Charter;
@@ -12,9 +10,11 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -67,57 +67,65 @@ class PlacementByZoneTest {
     }
 
     @Test
-void theLastNodeOfAThirdZoneLeavesOnlyOnceAnotherZoneCanTakeItsPlace() throws Amender.Objection {
-found("abcab", 1, 1);
-Address address = new Address("guest", 1);
-assertThatThrownBy(() -> cluster.amend(new Amendment.Drain("eu-2"))).hasMessageContaining("too few zones");
-cluster.down.add("eu-2");
-cluster.run(5);
-assertThatThrownBy(() -> cluster.amend(new Amendment.Replace("eu-2", "guest", "a", address))).hasMessageContaining("too few zones");
+    void theLastNodeOfAThirdZoneLeavesOnlyOnceAnotherZoneCanTakeItsPlace() throws Amender.Objection {
+        found("abcab", 1, 1);
+        Address address = new Address("guest", 1);
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Drain("eu-2"))).hasMessageContaining("too few zones");
+        cluster.down.add("eu-2");
+        cluster.run(5);
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Replace("eu-2", "guest", "a", address)))
+                .hasMessageContaining("too few zones");
 
-cluster.amend(new Amendment.Replace("eu-2", "guest", "d", address));
-cluster.run(LONG_ENOUGH);
-assertThat(cluster.charter.map().named("eu-2")).isNull();
-assertThat(exposed()).isEmpty();
-}
+        cluster.amend(new Amendment.Replace("eu-2", "guest", "d", address));
+        cluster.run(LONG_ENOUGH);
+        assertThat(cluster.charter.map().named("eu-2")).isNull();
+        assertThat(exposed()).isEmpty();
+    }
 
-@Test
-void aRegionGainsAndLosesItsZonesAsAWhole() throws Amender.Objection {
-found("abc", 1, 1);
-List<Assignment> none = List.of(new Assignment("eu-0", ""), new Assignment("eu-1", ""), new Assignment("eu-2", ""));
-assertThatThrownBy(() -> cluster.amend(new Amendment.Zone(none.subList(0, 2)))).hasMessageContaining("eu-0 needs a zone");
+    @Test
+    void aRegionGainsAndLosesItsZonesAsAWhole() throws Amender.Objection {
+        found("abc", 1, 1);
+        List<Assignment> none =
+                List.of(new Assignment("eu-0", ""), new Assignment("eu-1", ""), new Assignment("eu-2", ""));
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Zone(none.subList(0, 2))))
+                .hasMessageContaining("eu-0 needs a zone");
 
-cluster.amend(new Amendment.Zone(none));
-assertThat(cluster.charter.map().named("eu-1").zone()).isEmpty();
-assertThatThrownBy(() -> cluster.amend(new Amendment.Add("guest", "eu", "a", new Address("guest", 1)))).hasMessageContaining("eu-0 needs a zone");
-}
+        cluster.amend(new Amendment.Zone(none));
+        assertThat(cluster.charter.map().named("eu-1").zone()).isEmpty();
+        assertThatThrownBy(() -> cluster.amend(new Amendment.Add("guest", "eu", "a", new Address("guest", 1))))
+                .hasMessageContaining("eu-0 needs a zone");
+    }
 
-@Test
-void aMoveThatIsCalledOffGoesBackToItsOwnZone() {
-found("abcabc", 1, 1);
-ClusterMap map = cluster.charter.map();
-FolderDoubts folders = new FolderDoubts(map, _ -> true);
-folders.compare(1, map, List.of(), BitSet.valueOf(new long[] {-1}));
-CheckIns roll = new CheckIns(0, 1000, 1000, folders);
-List.of(1, 3, 4).forEach(node -> roll.heard(node, 0));
+    @Test
+    void aMoveThatIsCalledOffGoesBackToItsOwnZone() {
+        found("abcabc", 1, 1);
+        ClusterMap map = cluster.charter.map();
+        FolderDoubts folders = new FolderDoubts(map, _ -> true);
+        folders.compare(1, map, List.of(), BitSet.valueOf(new long[] {-1}));
+        CheckIns roll = new CheckIns(0, 1000, 1000, folders);
+        List.of(1, 3, 4).forEach(node -> roll.heard(node, 0));
 
-Seat moving = new Seat(0, "eu", List.of(3, 4, 2), List.of(0, 1));
-assertThat(new Retreats(new CharterDraft(cluster.charter), roll).of(moving).orElseThrow().replicas()).containsExactly(3, 1, 2);
-}
+        Seat moving = new Seat(0, "eu", List.of(3, 4, 2), List.of(0, 1));
+        assertThat(new Retreats(new CharterDraft(cluster.charter), roll)
+                        .of(moving)
+                        .orElseThrow()
+                        .replicas())
+                .containsExactly(3, 1, 2);
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"abcabc", "abcdabcd"})
-void underUnevenLoadTheMovesForANewNodeComeToAnEnd(String zones) throws Amender.Objection {
-for (int seed = 0; seed < 9; seed++) {
-found(zones, 1 + seed % 3, seed);
-double[] works = new Random(seed).doubles(200, 0.02, 0.3).toArray();
-cluster.work = kernel -> works[kernel];
-cluster.run(40);
-cluster.amend(new Amendment.Add("guest", "eu", Zones.inTurn(seed / 3, 3), new Address("guest", 1)));
-cluster.run(2 * LONG_ENOUGH);
-assertThat(cluster.run(20)).as("seed %d", seed).isEmpty();
-}
-}
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabc", "abcdabcd"})
+    void underUnevenLoadTheMovesForANewNodeComeToAnEnd(String zones) throws Amender.Objection {
+        for (int seed = 0; seed < 9; seed++) {
+            found(zones, 1 + seed % 3, seed);
+            double[] works = new Random(seed).doubles(200, 0.02, 0.3).toArray();
+            cluster.work = kernel -> works[kernel];
+            cluster.run(40);
+            cluster.amend(new Amendment.Add("guest", "eu", Zones.inTurn(seed / 3, 3), new Address("guest", 1)));
+            cluster.run(2 * LONG_ENOUGH);
+            assertThat(cluster.run(20)).as("seed %d", seed).isEmpty();
+        }
+    }
 
     @Test
     void aNewNodeNeedsAZoneAndAReplacementInheritsOne() throws Amender.Objection {

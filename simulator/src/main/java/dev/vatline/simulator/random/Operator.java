@@ -62,7 +62,7 @@ final class Operator {
     private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
-private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
     private @Nullable RetiringOperator retiring;
@@ -126,7 +126,10 @@ private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
                     Placement.SPREAD.fits(world.map().kernel(0), world.map().nodes());
             soon(() -> amend(new Amendment.Place(isSpread ? Placement.REGION : Placement.SPREAD)));
         }
-        if (setting.getsZonesLate()) { soon(this::giveZones); zoned = unfinished.getLast(); }
+        if (setting.getsZonesLate()) {
+            soon(this::giveZones);
+            zoned = unfinished.getLast();
+        }
         if (has(Chore.ADD)) {
             soon(() -> add("newcomer", anyFounder()));
         }
@@ -330,24 +333,26 @@ private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
     }
 
     /** The new node is in the zone of the other, so that it can take its place. */
-private CompletableFuture<?> add(String name, SimulatedNode beside) {
+    private CompletableFuture<?> add(String name, SimulatedNode beside) {
         String region = beside.host().region();
         world.startNode(name, region);
-        
-return zoned.thenCompose(_ -> {
-String zone =  zoneOfFounder(world.nodes().indexOf(beside));
-return amend(new Amendment.Add(name, region, zone, Host.addressOf(name))); });
+
+        return zoned.thenCompose(_ -> {
+            String zone = zoneOfFounder(world.nodes().indexOf(beside));
+            return amend(new Amendment.Add(name, region, zone, Host.addressOf(name)));
+        });
     }
 
     /** Where zones come late, neighbours share one, so that replicas have to move if there is anywhere better. */
-private String zoneOfFounder(int node) {
-return Zones.inTurn(setting.getsZonesLate() ? (node + 1) / 2 : node % setting.nodesPerRegion(), setting.zones());
-}
+    private String zoneOfFounder(int node) {
+        return Zones.inTurn(
+                setting.getsZonesLate() ? (node + 1) / 2 : node % setting.nodesPerRegion(), setting.zones());
+    }
 
     private CompletableFuture<?> giveZones() {
         return amend(new Amendment.Zone(IntStream.range(0, setting.regions() * setting.nodesPerRegion())
-                .mapToObj(node -> new Amendment.Zone.Assignment(
-                        world.nodes().get(node).name(), zoneOfFounder(node)))
+                .mapToObj(node ->
+                        new Amendment.Zone.Assignment(world.nodes().get(node).name(), zoneOfFounder(node)))
                 .toList()));
     }
 

@@ -70,7 +70,6 @@ class ZonesTest {
     @Test
     void statusNamesWhatOneZoneCouldStop() {
         start(1, 0);
-        
 
         giveZones("aaaaaab");
 

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.charter.Amendment;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.simulator.programs.ShopJars;
@@ -48,21 +48,24 @@ class SavedReplicasTest {
     }
 
     @Test
-void aSavedClusterIsGivenZonesAndKeepsThem(@TempDir Path data) throws IOException {
-SavedFolders.copy("format-3-replicated", data);
-try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(18)))) {
-cluster.settle();
-var zones = new Amendment.Zone(IntStream.range(0, 3).mapToObj(node -> new Amendment.Zone.Assignment("east-" + node, "rack-" + node)).toList());
-assertThat(cluster.ask(new AdminRequest.Amend(zones))).isInstanceOf(AdminReply.Done.class);
-cluster.settle();
-}
-try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(19)))) {
-cluster.runUntil(cluster::isEven);
-assertThat(cluster.charters().map(charter -> charter.map().node(2).zone())).containsOnly("rack-2");
-}
-}
+    void aSavedClusterIsGivenZonesAndKeepsThem(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-replicated", data);
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(18)))) {
+            cluster.settle();
+            var zones = new Amendment.Zone(IntStream.range(0, 3)
+                    .mapToObj(node -> new Amendment.Zone.Assignment("east-" + node, "rack-" + node))
+                    .toList());
+            assertThat(cluster.ask(new AdminRequest.Amend(zones))).isInstanceOf(AdminReply.Done.class);
+            cluster.settle();
+        }
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(19)))) {
+            cluster.runUntil(cluster::isEven);
+            assertThat(cluster.charters().map(charter -> charter.map().node(2).zone()))
+                    .containsOnly("rack-2");
+        }
+    }
 
-/** If this passes and the other does not, a format has changed. */
+    /** If this passes and the other does not, a format has changed. */
     @Test
     void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
         deployAndUpgrade(data);
