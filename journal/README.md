@@ -63,6 +63,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Funnels](funnels.md) | One popular account among 600 machines |
 | [Changing the placement](changing-placement.md) | Making the choice explicit, and converting under load |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
+| [Zones](zones.md) | One rule for every move, and why a dark zone is not rebuilt |
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and eight ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
@@ -72,7 +73,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 | [Tools that tell the truth](tools-that-tell-the-truth.md) | Figures in the console and `status` that looked complete, and knowing that a trace still waits |
-| [Work that is in the history only](unfinished-work.md) | Zones and two smaller changes that are not in the product |
+| [Work that is in the history only](unfinished-work.md) | A tidying of the benchmarks that is not in the product |
 | [The size of the source](size-of-the-source.md) | Why the source did not shrink, what restructuring saved, and what was left |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 

@@ -547,3 +547,10 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 ## Faults that no longer delay a commit
 
 `FailoverTest.aLeaderWhoseDiskStallsHandsOver` took its commit for the sign of the handover. The commit must now come within 0.1 s, and the handover within the same 2 s as before.
+## Confirming the time
+
+| Test | Change |
+|---|---|
+| `ClocksTest.newClientsDoNotWaitForPeersThatAreKnownToBeDown` | It demanded that a single replica answers `now()` with no peer in reach, which could be stale. `withNoPeerInReachOnlyVatsThatUseTimeWait` keeps its bound for other calls, and demands that this one waits. |
+| `ClocksTest.aNodeThatStartsWithAWrongClockLeads*` | A node with a fast clock no longer takes the time of its only peer, which may have slept. `status` now says that no clock agrees with it. The rest is unchanged. |
+| Random runs that check punctuality | They have one replica. A confirmation takes no time in them, as a commit takes none. |

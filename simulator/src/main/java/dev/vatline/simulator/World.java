@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -214,6 +215,18 @@ public final class World {
         return fleet.nodesIn(region);
     }
 
+    /** The nodes that the map has in one zone of a region. */
+    public List<SimulatedNode> nodesIn(String region, String zone) {
+        List<SimulatedNode> found = map().members().stream()
+                .filter(node -> node.region().equals(region) && node.zone().equals(zone))
+                .map(node -> node(node.name()))
+                .toList();
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("there is no zone " + zone + " in " + region);
+        }
+        return found;
+    }
+
     /** The machines of all nodes and clients. */
     public List<Host> hosts() {
         return Stream.concat(
@@ -256,6 +269,25 @@ public final class World {
         schedules.clear();
         network().heal();
         nodes().forEach(SimulatedNode::heal);
+    }
+
+    /** Passes time while a node's virtual machine is suspended. Its clocks stand still, so it wakes with no sign of that. */
+    public void suspend(SimulatedNode node, Duration time) {
+        var wake = node.suspend();
+        Instant start = now();
+        run(Collections.min(List.of(time, Duration.ofSeconds(5))));
+        calendar.jump(Math.max(0, Duration.between(now(), start.plus(time)).toMillis()));
+        wake.accept(Duration.between(start, now()));
+    }
+
+    /** Steps these nodes' wall clocks ahead, with a gap between them, and then all others. {@link #now} steps with the last. */
+    public void stepClocksInTurn(List<SimulatedNode> first, Duration step, Duration gap) {
+        for (SimulatedNode node : first) {
+            run(gap);
+            node.stepClock(step);
+        }
+        first.forEach(node -> node.stepClock(step.negated()));
+        calendar.step(step.toMillis());
     }
 
     /** The newest that any node has had. */

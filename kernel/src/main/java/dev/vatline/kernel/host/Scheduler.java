@@ -18,6 +18,7 @@ import dev.vatline.kernel.vat.Lookahead;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
+import dev.vatline.kernel.vat.TimeWaits;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.VatMeters;
@@ -61,7 +62,7 @@ public record Scheduler(
 
         int steps = 0;
         boolean hasMore;
-
+        TimeWaits.sliceStarts(vat);
         do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
@@ -71,6 +72,7 @@ public record Scheduler(
                     || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
                     || heldTurns.has(id);
         } while (hasMore && steps < budget && !slice.isOver(steps));
+        TimeWaits.sliceEnds(vat);
         vats.endSlice(vat, hasMore);
         return steps;
     }
@@ -108,6 +110,9 @@ public record Scheduler(
 
     /** Returns false if there was nothing to do. */
     private boolean step(Vat vat) {
+        if (turns.timeWaits.has(vat.id)) {
+            return false;
+        }
         if (heldTurns.has(vat.id)) {
             return parking.finishHeld(vat);
         }

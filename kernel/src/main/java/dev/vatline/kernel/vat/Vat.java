@@ -40,6 +40,8 @@ public final class Vat {
     VatMeters.@Nullable Meter meter;
     int meterPeriod;
 
+    TimeWaits.@Nullable Cover timeCover;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;

@@ -1,25 +1,30 @@
 package dev.vatline.node.clock;
 
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.TimeWitness;
 import dev.vatline.platform.Loop;
 
-/** Gives one leader's kernel the cluster's time, and says when no turn may go by it. */
-public final class KernelClock {
+/**
+ * Gives one leader's kernel the cluster's time, and has that confirmed for each turn that uses it. A machine that was suspended with
+ * both its clocks sees no sign of that, and can wake as the leader still.
+ */
+public final class KernelClock implements TimeWitness {
     private final ClusterTime time;
     private final Loop loop;
-
-    /** A machine that was suspended with both its clocks finds that out only from others, and may lead again before it asks. */
-    private final long checkSinceMillis;
-
+    private final Runnable whenAnswered;
     private long offsetMillis;
 
     /** A cluster's only node starts by its own clock, as may the leader before it have done. */
     private boolean doubtsOutage;
 
-    public KernelClock(ClusterTime time, Loop loop) {
+    private long sent;
+    private long wanted;
+    private long answered;
+
+    public KernelClock(ClusterTime time, Loop loop, Runnable whenAnswered) {
         this.time = time;
         this.loop = loop;
-        checkSinceMillis = time.replicas() > 1 ? loop.elapsedMillis() : Long.MIN_VALUE;
+        this.whenAnswered = whenAnswered;
         doubtsOutage = time.replicas() == 1;
         offsetMillis = time.offsetMillis();
     }
@@ -28,14 +33,36 @@ public final class KernelClock {
         return time.nowMillis(loop);
     }
 
-    /** While it is not, turns must wait: a deadline that one set could pass as soon as the time was corrected. */
-    public boolean isChecked() {
-        return time.isChecked(loop, checkSinceMillis);
+    /** A cluster's only node has nobody to ask, and waits only while it doubts a jump of its clock. */
+    @Override
+    public long ask() {
+        if (time.isAlone() && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
+            return NO_DOUBT;
+        }
+        if (wanted <= sent) {
+            // All the turns of one step share a question.
+            wanted = sent + 1;
+            loop.execute(this::send);
+        }
+        return wanted;
     }
 
-    /** See {@link ClusterTime#heard}. */
-    public void heard(int node, long wallMillis) {
-        time.heard(loop, node, wallMillis);
+    @Override
+    public long answered() {
+        return answered;
+    }
+
+    /** Whether a turn waits for an answer that should come soon. */
+    public boolean isAwaited() {
+        return answered < wanted && !time.lacksWitness();
+    }
+
+    private void send() {
+        long question = ++sent;
+        time.confirm(() -> loop.execute(() -> {
+            answered = question;
+            whenAnswered.run();
+        }));
     }
 
     public void tell(Kernel kernel) {

@@ -6,6 +6,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -46,10 +47,16 @@ final class Amender {
     static Charter amend(Charter charter, Amendment amendment, CheckIns roll) throws Objection {
         Amender amender = new Amender(new CharterDraft(charter), roll);
         switch (amendment) {
-            case Amendment.Add add -> amender.add(add.name(), add.region(), add.address());
-            case Amendment.Drain(String name) -> amender.drain(amender.existing(name));
-            case Amendment.Replace replace ->
-                amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
+            case Amendment.Add add -> amender.add(add.name(), add.region(), add.zone(), add.address());
+            case Amendment.Zone zone -> amender.assign(zone.nodes());
+            case Amendment.Drain(String name) -> {
+                amender.drain(amender.existing(name));
+                amender.requireEnoughZones(charter, name);
+            }
+            case Amendment.Replace replace -> {
+                amender.replace(amender.existing(replace.dead()), replace.name(), replace.zone(), replace.address());
+                amender.requireEnoughZones(charter, replace.dead());
+            }
             case Amendment.Issue(Token token) -> amender.tokens.issue(token);
             case Amendment.Widen widen -> amender.tokens.widen(widen.more());
             case Amendment.Revoke(String name) -> amender.tokens.revoke(name);
@@ -68,12 +75,13 @@ final class Amender {
         return amender.draft.finish();
     }
 
-    private void add(String name, String region, Address address) throws Objection {
+    private void add(String name, String region, String zone, Address address) throws Objection {
         requireLabel("a node's name", name);
         requireLabel("a region's name", region);
+        requireZoneName(zone);
         Optional<Member> known = find(name);
         if (known.isPresent()) {
-            if (known.get().equals(new Member(known.get().id(), name, region, address, Standing.ACTIVE))) {
+            if (known.get().equals(new Member(known.get().id(), name, region, zone, address, Standing.ACTIVE))) {
                 return;
             }
             throw new Objection(
@@ -89,7 +97,49 @@ final class Amender {
         if (draft.nodes.size() >= MAX_NODES) {
             throw new Objection("a cluster can have had at most %d nodes".formatted(MAX_NODES));
         }
-        draft.nodes.add(new Member(draft.nodes.size(), name, region, address, Standing.ACTIVE));
+
+        draft.nodes.add(new Member(draft.nodes.size(), name, region, zone, address, Standing.ACTIVE));
+        requireWholeZones();
+    }
+
+    private void assign(List<Amendment.Zone.Assignment> assignments) throws Objection {
+        for (Amendment.Zone.Assignment assignment : assignments) {
+            requireZoneName(assignment.zone());
+            draft.put(existing(assignment.name()).inZone(assignment.zone()));
+        }
+        requireWholeZones();
+    }
+
+    private static void requireZoneName(String zone) throws Objection {
+        if (!zone.isEmpty()) {
+            requireLabel("a zone's name", zone);
+        }
+    }
+
+    private void requireWholeZones() throws Objection {
+        Optional<String> gap = new Zones(draft.nodes).describeGap();
+        if (gap.isPresent()) {
+            throw new Objection(gap.get());
+        }
+    }
+
+    /** No node may leave if a group that outlives any one zone would then have its majority in one. */
+    private void requireEnoughZones(Charter old, String leaver) throws Objection {
+        Zones before = new Zones(old.map().nodes());
+        Zones after = new Zones(draft.nodes);
+        for (Seat seat : draft.liveSeats()) {
+            Optional<String> region = after.tooFewFor(seat);
+            if (region.isPresent()
+                    && before.tooFewFor(seat).isEmpty()
+                    && retirements
+                            .destinationOf(seat)
+                            .filter(other -> !other.equals(region.get()))
+                            .isEmpty()) {
+                throw new Objection(
+                        "without %1$s, %2$s would have too few zones, and the loss of one would stop %3$s: add a node in another zone first. To do without that zone, put %1$s in another with `vatline nodes zone`"
+                                .formatted(leaver, region.get(), Charter.show(seat.kernel())));
+            }
+        }
     }
 
     private void drain(Member node) throws Objection {
@@ -141,7 +191,7 @@ final class Amender {
                                 && Crossings.isInAFreeRegion(draft, seat, other));
     }
 
-    private void replace(Member dead, String name, Address address) throws Objection {
+    private void replace(Member dead, String name, String zone, Address address) throws Objection {
         if (dead.standing() == Standing.ACTIVE) {
             if (roll.isPresent(dead.id())) {
                 throw new Objection(
@@ -151,7 +201,7 @@ final class Amender {
             movableSeats(dead);
             draft.put(dead.with(Standing.DRAINING));
         }
-        add(name, dead.region(), address);
+        add(name, dead.region(), zone.isEmpty() ? dead.zone() : zone, address);
     }
 
     /** The groups that a node holds, each of which must be able to agree to let it go. */

@@ -463,7 +463,7 @@ class LibrariesTest {
         byte[] jar = jar(libraries, imports, body, members);
         return LoadedProgram.load(jar)
                 .requireDeployable(
-                        jar,
+                        () -> jar,
                         new Vouches(List.of(
                                 "cache:app.App.SEEN",
                                 "cache:app.App.CACHE",

@@ -283,6 +283,11 @@ final class Outsider extends ApiVoice {
         }
 
         @Override
+        public Promise<Long> time() {
+            return Promise.of(timeMillis());
+        }
+
+        @Override
         public Promise<Void> knock() {
             return Promise.done();
         }

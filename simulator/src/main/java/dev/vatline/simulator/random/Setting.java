@@ -92,7 +92,8 @@ public record Setting(
                     dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
                     false);
         }
-        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER));
+        Set<Chore> chores =
+                EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER, Chore.DISTURB_CLOCKS));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -115,6 +116,27 @@ public record Setting(
                 usual.faults,
                 usual.chores,
                 usual.temperament,
+                false);
+    }
+
+    /**
+     * The seed's programs, slowed down, in a run that {@linkplain Chore#DISTURB_CLOCKS disturbs clocks}. No other clock is wrong.
+     */
+    public static Setting disturbingClocks(long seed) {
+        Setting usual = of(seed, OptionalInt.of(new SplittableRandom(seed * 67).nextInt(2, 7)));
+        Set<Fault> faults = EnumSet.complementOf(EnumSet.of(Fault.CLOCK_JUMP, Fault.WRONG_CLOCK));
+        faults.retainAll(usual.faults);
+        Temperament slow = usual.temperament.withPace(2 * usual.temperament.ticks(), SLOW_PACE_MILLIS);
+        return new Setting(
+                seed,
+                usual.regions,
+                usual.nodesPerRegion,
+                usual.replicas,
+                usual.vats,
+                usual.clients,
+                faults,
+                Set.of(Chore.DISTURB_CLOCKS),
+                slow,
                 false);
     }
 
@@ -200,6 +222,20 @@ public record Setting(
         return faults.contains(Fault.BLACKOUT) && seed % 7 == 3;
     }
 
+    /** How many zones a region has. Two cannot keep a majority out of both. */
+    int zones() {
+        return new int[] {0, 0, 0, 2, 3, 3}[new SplittableRandom(seed * 79).nextInt(6)];
+    }
+
+    /** Whether the founders get their zones only among the faults. A restore would need them in its plan. */
+    boolean getsZonesLate() {
+        return zones() > 0
+                && seed % 2 == 1
+                && !chores.isEmpty()
+                && !chores.contains(Chore.BACK_UP)
+                && !chores.contains(Chore.ABANDON);
+    }
+
     boolean hasFiniteProcessors() {
         return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
     }
@@ -234,6 +270,7 @@ public record Setting(
                 .programs(Player.class.getClassLoader())
                 .regions(regionNames().toArray(String[]::new))
                 .nodesPerRegion(nodesPerRegion)
+                .zones(getsZonesLate() ? 0 : zones())
                 .replicas(replicas)
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
         if (replicas == 3
