@@ -87,7 +87,11 @@ public final class Window {
      * golden ratio spread the samples evenly over a sequence. Random ones would leave long gaps, in which no credit can slow a surge.
      */
     public static long sample(long bytes, long softBytes, long sequence) {
-        long quantum = sampleBytes(softBytes);
+        return sampleOf(bytes, sampleBytes(softBytes), sequence);
+    }
+
+    /** The same, for samples of a given size. */
+    public static long sampleOf(long bytes, long quantum, long sequence) {
         return Math.unsignedMultiplyHigh(sequence * GOLDEN_RATIO, quantum) >= bytes ? 0 : Math.max(bytes, quantum);
     }
 

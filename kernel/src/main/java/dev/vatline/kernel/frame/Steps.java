@@ -65,7 +65,8 @@ public final class Steps {
     }
 
     public void write(Encoder out) {
-        out.list(toList(), Parcel::write);
+        out.number(length);
+for (Steps steps = this; steps != null; steps = steps.rest) { steps.first.write(out); }
     }
 
     public static Steps read(Decoder in) {

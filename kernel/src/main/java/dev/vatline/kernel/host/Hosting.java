@@ -128,7 +128,8 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
-        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
+        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists, protocol.exports);
+vats.firstMail = lookahead::expect;
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
                 vats,

@@ -101,7 +101,7 @@ public final class SavedSizes {
         }
     }
 
-    /** Comes after the other tables have been flushed, and before this one is. */
+    /** Comes after the other tables have been flushed. */
     void removeEmptied() {
         for (long vat : emptied) {
             Counts counts = table.peek(vat, 0);
@@ -128,8 +128,7 @@ public final class SavedSizes {
     public void objectRowChanged(long vat, byte[] key, @Nullable Value old, @Nullable Value row) {
         int rows = (row == null ? 0 : 1) - (old == null ? 0 : 1);
         long bytes = (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
-        if ((rows != 0 || bytes != 0) && isListed(vat)) {
-            Counts counts = edit(vat);
+        if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) { Counts counts = edit(vat);
             if (!counts.isEstimate) {
                 counts.rows += rows;
                 counts.rowBytes += bytes;
@@ -140,6 +139,11 @@ public final class SavedSizes {
             }
             noteIfZero(vat, counts);
         }
+    }
+
+    private boolean isEstimated(long vat) {
+        Counts counts = table.peek(vat, 0);
+        return counts != null && counts.isEstimate;
     }
 
     private Counts edit(long vat) {

@@ -31,7 +31,11 @@ final class Slots<V> {
 
         int sizeBytes;
         List<Blobs.Blob> blobs = List.of();
-        private boolean wasUsed = true;
+        
+        /** Whether nothing has used it since the batch that added it. */
+        boolean isUnproven;
+
+private boolean wasUsed = true;
         private @Nullable Slot<V> next;
 
         Slot(long major, long minor) {
@@ -56,7 +60,7 @@ final class Slots<V> {
             slot = slot.next;
         }
         if (slot != null) {
-            slot.wasUsed = true;
+            slot.wasUsed = true; slot.isUnproven = false;
         }
         return slot;
     }

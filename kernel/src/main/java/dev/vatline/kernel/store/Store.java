@@ -1,5 +1,8 @@
 package dev.vatline.kernel.store;
 
+import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
@@ -42,7 +45,11 @@ public final class Store {
     private final int cachedRows;
     private final int blobBytes;
     private final int partBytes;
-    private final List<Table<?>> tables = new ArrayList<>();
+    private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
+
+    /** The tables that have changed or fetched a row since the last flush. */
+    private final Deque<Table<?>> usedTables = new ArrayDeque<>();
+
     private final long[] sizes = new long[Space.CODES];
     private final Encoder encoder = new Encoder(1024);
     private int version = Versions.OF_RELEASE.oldest();
@@ -100,8 +107,7 @@ public final class Store {
     /** Opens the one table of a space. */
     public <V> Table<V> table(Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         Table<V> table = new Table<>(this, space, sizes[space.code()], writer, reader);
-        // Flushing any other table changes that of the saved sizes, which was opened first and so stays last.
-        tables.add(Math.max(0, tables.size() - 1), table);
+        tables.put(space, table);
         return table;
     }
 
@@ -198,16 +204,13 @@ public final class Store {
     }
 
     public Table<?> tableOf(Space space) {
-        return tables.stream()
-                .filter(table -> table.space() == space)
-                .findFirst()
-                .orElseThrow();
+        return Objects.requireNonNull(tables.get(space));
     }
 
     /** How often each table has been searched. */
     public Map<Space, Long> lookups() {
         Map<Space, Long> all = new EnumMap<>(Space.class);
-        tables.forEach(table -> all.put(table.space(), table.lookups));
+        tables.forEach((space, table) -> all.put(space, table.lookups));
         return all;
     }
 
@@ -238,13 +241,9 @@ public final class Store {
     /** Writes every change to the rows. Values that were taken from a table must not be used after this. */
     public void flush() {
         boolean changed = changes > 0;
-        for (Table<?> table : tables) {
-            if (table.space() == Space.SAVED_SIZES) {
-                savedSizes.removeEmptied();
-            }
-            table.flush(cachedRows);
-            sizes[table.space().code()] = table.size();
-        }
+        flushTables();
+        savedSizes.removeEmptied();
+        flushTables();
         blobs.flush();
         if (changed) {
             encoder.number(version)
@@ -262,6 +261,22 @@ public final class Store {
         handledBytes = 0;
         loadedBytes = 0;
         copiedBytes = 0;
+    }
+
+    /** Flushing one table can change that of the saved sizes, which therefore goes last. */
+    private void flushTables() {
+        for (Table<?> table = usedTables.poll(); table != null; table = usedTables.poll()) {
+            if (table.space() == Space.SAVED_SIZES && !usedTables.isEmpty()) {
+                usedTables.add(table);
+                continue;
+            }
+            table.flush(cachedRows);
+            sizes[table.space().code()] = table.size();
+        }
+    }
+
+    void noteUsed(Table<?> table) {
+        usedTables.add(table);
     }
 
     /** Notes a change that will reach a table before the next flush. */

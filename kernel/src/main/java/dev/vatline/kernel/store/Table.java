@@ -33,6 +33,7 @@ public final class Table<V> {
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
+private final Newcomers<V> newcomers = new Newcomers<>();
 
     /** A row that came and went leaves a null, so that flushing need not fetch it from memory again. */
     private final List<@Nullable Slot<V>> dirty = new ArrayList<>();
@@ -47,6 +48,9 @@ public final class Table<V> {
     private long size;
     private long cachedSize;
     private long cachedBytes;
+
+/** Whether the store knows that it needs a flush. */
+private boolean isListed;
 
     /** How often a key has been searched for. */
     long lookups;
@@ -168,8 +172,7 @@ public final class Table<V> {
             Objects.requireNonNull(remove(major, minor));
         } else {
             store.rowsToChange().delete(Key.toBytes(space, major, minor));
-            noteNotEvicted(major, minor);
-            size--;
+            noteNotEvicted(major, minor); size--; enlist();
         }
     }
 
@@ -218,26 +221,40 @@ public final class Table<V> {
         }
         for (Slot<V> slot : dirty) {
             if (slot != null) {
+                if (!slot.isStored && size > cachedRows) {
+                    newcomers.add(slot, cachedRows);
+                }
                 write(slot);
             }
         }
         dirty.clear();
         addedOrRemoved = null;
+        isListed = false;
+        for (Slot<V> unused : newcomers.takeUnused(store.timeMillis())) {
+            cache.remove(unused);
+            noteEvicted(unused, cachedRows);
+        }
         while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
-            if (evictedKeys == null && cachedSize == size) {
-                evictedKeys = new EvictedKeys(cachedRows);
-            }
-            Slot<V> evicted = cache.evict();
-            if (evictedKeys != null) {
-                evictedKeys.add(evicted.major, evicted.minor);
-            }
-            if (!evicted.blobs.isEmpty()) {
-                evicted.blobs.forEach(store.blobs::uncache);
-            }
-            cachedBytes -= memoryBytes(evicted);
-            cachedSize--;
+            noteEvicted(cache.evict(), cachedRows);
         }
         cache.trim();
+    }
+
+    
+
+    private void noteEvicted(Slot<V> slot, int cachedRows) {
+        if (evictedKeys == null && cachedSize == size) {
+            evictedKeys = new EvictedKeys(cachedRows);
+        }
+        if (evictedKeys != null) {
+            evictedKeys.add(slot.major, slot.minor);
+        }
+        if (!slot.blobs.isEmpty()) {
+            slot.blobs.forEach(store.blobs::uncache);
+        }
+        cachedBytes -= memoryBytes(slot);
+        cachedSize--;
+        slot.value = null;
     }
 
     /** The keys that have been written or removed since the last flush. */
@@ -299,7 +316,7 @@ public final class Table<V> {
         slot.isStored = true;
         slot.usualForm = formOf(value);
         noteStored(slot, bytes.length, store.blobs.takeMentions());
-        store.noteLoaded(memoryBytes(slot));
+        store.noteLoaded(memoryBytes(slot)); enlist();
         cachedSize++;
 
         return slot;
@@ -314,8 +331,12 @@ public final class Table<V> {
     private void markDirty(Slot<V> slot) {
         if (slot.dirtyIndex == Slot.CLEAN) {
             slot.dirtyIndex = dirty.size();
-            dirty.add(slot);
-            store.noteChange();
+            dirty.add(slot); store.noteChange(); enlist(); } }
+
+    private void enlist() {
+        if (!isListed) {
+            isListed = true;
+            store.noteUsed(this);
         }
     }
 

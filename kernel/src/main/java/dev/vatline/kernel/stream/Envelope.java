@@ -20,7 +20,8 @@ public final class Envelope {
     private final long[] after;
     private final long flow;
     private @Nullable Frame frame;
-    private boolean isStranded;
+    private long roughCost;
+private boolean isStranded;
 
     Envelope(int receiver, long position, long[] after, long flow) {
         this.flow = flow;
@@ -57,7 +58,7 @@ public final class Envelope {
 
     /** About what it will take of a grant, before it is encoded. */
     long roughCost() {
-        return Costs.FRAME_BYTES + frame().sizeBytes();
+        return roughCost;
     }
 
     public Frame frame() {
@@ -67,6 +68,7 @@ public final class Envelope {
     /** Puts the frame in, and returns its position. */
     public long fill(Frame contents) {
         frame = contents;
+roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
         return position;
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.stream;
 
+import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.flow.FairQueue;
 import dev.vatline.kernel.flow.Grants;
 import java.util.ArrayDeque;
@@ -28,6 +29,9 @@ final class SendQueue {
 
     /** Past this many runs, all flows share. That bounds this memory, and the gaps that the receiver must remember. */
     private static final int MOST_RUNS = 4096;
+
+    /** Counting every small frame would cost more than sending it. So they are sampled, this often in what a light flow may add. */
+    private static final int SAMPLES_WHILE_LIGHT = 8;
 
     /** Fetches a part of a stored bundle. */
     interface Source {
@@ -128,7 +132,10 @@ final class SendQueue {
             long flow = envelopes.get(i).flow();
             runCost += envelopes.get(i).roughCost();
             if (i + 1 == envelopes.size() || envelopes.get(i + 1).flow() != flow) {
-                addedByFlow.merge(flow, runCost, Long::sum);
+                long counted = Window.sampleOf(runCost, lightCost / SAMPLES_WHILE_LIGHT, envelopes.get(i).position());
+                if (counted > 0) {
+                    addedByFlow.merge(flow, counted, Long::sum);
+                }
                 mustWait |= runCost > quantum;
                 runCost = 0;
             }

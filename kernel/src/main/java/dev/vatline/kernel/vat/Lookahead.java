@@ -1,18 +1,20 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.CLists;
-import dev.vatline.kernel.order.Entry;
-import dev.vatline.kernel.order.Mail;
-import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
+import dev.vatline.wire.Value;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.CLists;
 
 /**
- * Brings what a vat's next turns will need into the processor's cache. Under load each turn would wait for memory five
- * or six times in a row. Here each pass follows one more pointer for all the mail, so those waits overlap. It reads only
- * cached rows, and changes nothing.
+ * Brings what the next turns will need into the processor's cache. Under load each turn would wait for memory ten times or
+ * more in a row. Here each pass follows one more pointer for many pieces of mail, so those waits overlap. It reads only cached
+ * rows, and changes nothing.
  */
 public final class Lookahead {
     private static final int LEAST_MAIL = 4;
+    private static final int MOST_MAIL = 128;
 
     /** What a slice gets through: a call is one step, and an answer with its continuation is two. */
     private static final int CALLS = 16;
@@ -23,51 +25,76 @@ public final class Lookahead {
     private final Heap heap;
     private final Continuations continuations;
     private final CLists clists;
+    private final Exports exports;
+    private final long[] owners = new long[MOST_MAIL + CALLS];
+    private final @Nullable Object[] reached = new Object[owners.length];
+    private int count;
 
     /** Keeps the compiler from dropping the last reads. */
     @SuppressWarnings("UnusedVariable")
     private long sizes;
 
-    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists) {
+    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists, Exports exports) {
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
         this.clists = clists;
+        this.exports = exports;
     }
 
+    /** Notes the first mail of a vat that had none. */
+    public void expect(Mail mail, long vat) {
+        if (count < MOST_MAIL) {
+            add(vat, mail);
+        }
+    }
+
+    /** Looks ahead for the mail that has been noted since the last slice, and for this vat's if it has much. */
     public void beforeSlice(Vat vat) {
-        long id = vat.id;
-        if (vat.inbox.length() < LEAST_MAIL) {
-            return;
-        }
-        boolean startsWithAnswer = vats.inboxes.cached(id, vat.inbox.head()) instanceof Mail.Told;
-        @Nullable Object[] reached = new Object[(int) Math.min(vat.inbox.length(), startsWithAnswer ? ANSWERS : CALLS)];
-        for (int i = 0; i < reached.length; i++) {
-            reached[i] = vats.inboxes.cached(id, vat.inbox.head() + i);
-        }
-        for (int i = 0; i < reached.length; i++) {
-            if (reached[i] instanceof Mail.Told told) {
-                reached[i] = clists.cached(id, told.promise());
-            } else if (reached[i] instanceof Mail.Delivery delivery) {
-                reached[i] = heap.cachedState(id, delivery.call().target());
+        if (vat.inbox.length() >= LEAST_MAIL) {
+            boolean startsWithAnswer = vats.inboxes.cached(vat.id, vat.inbox.head()) instanceof Mail.Told;
+            for (int i = 0; i < Math.min(vat.inbox.length(), startsWithAnswer ? ANSWERS : CALLS); i++) {
+                add(vat.id, vats.inboxes.cached(vat.id, vat.inbox.head() + i));
             }
         }
-        for (int i = 0; i < reached.length; i++) {
-            if (reached[i] instanceof Entry entry && entry.isUnresolved()) {
-                reached[i] = entry.waiters().first();
+        while (count >= LEAST_MAIL) {
+            int passed = count;
+            count = 0;
+            for (int i = 0; i < passed; i++) {
+                Object next = follow(owners[i], reached[i]);
+                reached[i] = null;
+                add(owners[i], next);
             }
         }
-        for (int i = 0; i < reached.length; i++) {
-            if (reached[i] instanceof Entry.Waiter waiter) {
-                reached[i] = continuations.cached(id, waiter.continuation());
-            }
+        while (count > 0) {
+            reached[--count] = null;
         }
-        for (Object last : reached) {
-            if (last instanceof Continuation continuation) {
-                sizes += (long) continuation.promises.length + continuation.message.sizeBytes();
-            } else if (last instanceof Value state) {
-                sizes += state.sizeBytes();
-            }
+    }
+
+    private void add(long vat, @Nullable Object next) {
+        if (next != null) {
+            owners[count] = vat;
+            reached[count++] = next;
         }
+    }
+
+    private @Nullable Object follow(long vat, @Nullable Object last) {
+        if (last instanceof Value state) {
+            sizes += state.sizeBytes();
+        } else if (last instanceof Mail.Delivery delivery) {
+            return heap.cachedState(vat, delivery.call().target());
+        } else if (last instanceof Mail.Told told) {
+            return clists.cached(vat, told.promise());
+        } else if (last instanceof Mail.Due due) {
+            return continuations.cached(vat, due.continuation());
+        } else if (last instanceof Entry entry && entry.isUnresolved()) {
+            return entry.waiters().first();
+        } else if (last instanceof Entry.Waiter waiter) {
+            return continuations.cached(vat, waiter.continuation());
+        } else if (last instanceof Continuation step) {
+            sizes += exports.cachedCount(step.object) + step.promises.length + step.message.sizeBytes();
+            return heap.cachedState(vat, step.object);
+        }
+        return null;
     }
 }

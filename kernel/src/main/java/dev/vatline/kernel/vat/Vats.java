@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import java.util.function.ObjLongConsumer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
@@ -30,7 +31,10 @@ public final class Vats implements Mailboxes {
     /** What waits for paced objects, by object. */
     final Queues<Call> pacedCalls;
 
-    private final Store store;
+    /** Hears of mail for a vat that was idle. */
+public ObjLongConsumer<Mail> firstMail = (_, _) -> {};
+
+private final Store store;
     private final Agenda agenda;
     private final Table<Vat> vats;
     private final Table<Mail> allMail;
@@ -208,7 +212,7 @@ public final class Vats implements Mailboxes {
     long post(Vat vat, Mail mail) {
         inboxes.push(vat.id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
-        if (vat.isScheduled && allMail.size() > Window.LEAST_BUSY_MAIL) {
+        if (!vat.isScheduled) { firstMail.accept(mail, vat.id); } else if (allMail.size() > Window.LEAST_BUSY_MAIL) {
             runnableMail.notePosted(vat.id);
         }
         wake(vat);

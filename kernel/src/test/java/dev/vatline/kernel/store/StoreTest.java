@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.kernel.Pressure;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,7 +133,64 @@ class StoreTest {
     }
 
     @Test
-    void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
+    void rowsThatLieUnusedDoNotPushOutThoseInUse() {
+        open(1000);
+        IntStream.range(0, 2000).forEach(row -> table.add(0, row, new long[1]));
+        long before = 0;
+        for (int second = 0; second < 100; second++) {
+            before = second == 50 ? rows.reads() : before;
+            for (int row = 0; row < 50; row++) {
+                table.add(1, 50L * second + row, new long[1]);
+                table.peek(0, (50L * second + row) % 800);
+            }
+            store.advanceTime(second * 1000L);
+            store.flush();
+        }
+        assertThat(rows.reads() - before).isLessThan(50);
+    }
+
+    @Test
+    void aRowThatChangesBackToItsUsualFormIsNotWritten() {
+        table.withUsualForms(row -> row[0] == 0 ? 1 : Table.UNUSUAL).add(1, 1, new long[1]);
+        store.flush();
+        List<Long> writes = new ArrayList<>();
+        for (long value : new long[] {0, 5, 6, 0, 0}) {
+            long before = rows.writes();
+            table.edit(1, 1)[0] = value;
+            store.flush();
+            writes.add(rows.writes() - before);
+        }
+        assertThat(writes).as("with the header").containsExactly(1L, 2L, 2L, 2L, 1L);
+    }
+
+    @Test
+    void aNewLeaderFindsEveryFlowsTasksInOrder() {
+        SplittableRandom dice = new SplittableRandom(1);
+        Map<Long, List<Long>> added = new TreeMap<>();
+        Map<Long, List<Long>> taken = new TreeMap<>();
+        Agenda agenda = new Agenda(store);
+        for (long id = 1; id < 20_000 || agenda.size() > 0; id++) {
+            if (id < 20_000 && dice.nextInt(3) > 0) {
+                agenda.workFor(dice.nextBoolean() ? dice.nextInt(3) * 100 : dice.nextInt(600));
+                agenda.add(Agenda.Kind.PLACE, id);
+                added.computeIfAbsent(agenda.flow(), _ -> new ArrayList<>()).add(id);
+            } else if (agenda.take(true) instanceof Agenda.Task task) {
+                taken.computeIfAbsent(agenda.flow(), _ -> new ArrayList<>()).add(task.subject());
+                agenda.finish(new Slice(store, Pressure.NONE), 0);
+            }
+            if (dice.nextInt(50) == 0) {
+                agenda.seal();
+                store.flush();
+                if (dice.nextInt(10) == 0) {
+                    open(100);
+                    agenda = new Agenda(store);
+                }
+            }
+        }
+        assertThat(taken).isEqualTo(added);
+    }
+
+    @Test void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
         open(100_000);
         IntStream.range(0, 20_000).forEach(row -> table.add(row % 7, row, new long[] {row}));
         store.flush();
@@ -244,9 +303,9 @@ class StoreTest {
         SplittableRandom dice = new SplittableRandom(1);
         Alarms alarms = new Alarms(store);
         TreeSet<Key> model = new TreeSet<>();
-        for (long id = 1; id < 6000 || !model.isEmpty(); id++) {
+        for (long id = 1; id < 30_000 || !model.isEmpty(); id++) {
             Key key = new Key(dice.nextLong(1000), id);
-            if (id < 6000 && dice.nextInt(4) > 0) {
+            if (id < 30_000 && dice.nextInt(4) > 0) {
                 alarms.set(key.major(), new Alarms.Alarm(Alarms.Kind.NOTICE, 0, id, 0));
                 model.add(key);
             } else if (dice.nextBoolean() && model.ceiling(key) != null) {
