@@ -61,6 +61,11 @@ public final class Names {
         return kind(name) == Kind.PROMISE;
     }
 
+    /** The name of another kind with the same maker, and a serial number that is higher by {@code later}. */
+    public static long beside(long name, int later, Kind kind) {
+        return (name & ~3L) + 4L * later + kind.bits;
+    }
+
     /** The one object of a kernel's system vat. It always exists, and every vat can call it. */
     public static long host(int kernel) {
         return of(kernel, 1, Kind.OBJECT);

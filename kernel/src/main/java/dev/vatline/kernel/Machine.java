@@ -494,7 +494,7 @@ final class Machine implements Kernel {
     }
 
     private void noteLazyChanges() {
-        if (hasStarted && lazySealMillis == NEVER && store.hasChanges()) {
+        if (hasStarted && lazySealMillis == NEVER && (store.hasChanges() || store.savedSizes.wantsFlush())) {
             lazySealMillis = steadyMillis + settings.lazyMillis();
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import dev.vatline.base.Rows;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
@@ -20,6 +21,16 @@ public final class Examination {
     /** Turns a row into facts. */
     public interface Reader {
         List<? extends Fact> read(Space space, byte[] key, Decoder row, int valueBytes);
+
+        /** The stored keys in a range, and those of any rows that they may imply. */
+        default List<byte[]> keys(Rows rows, byte[] from, byte[] to, int limit) {
+            return rows.keys(from, to, limit);
+        }
+
+        /** A stored or an implied row. */
+        default byte @Nullable [] row(Rows rows, byte[] key) {
+            return rows.get(key);
+        }
     }
 
     public static final int PAGE_ROWS = 1024;
@@ -101,14 +112,14 @@ public final class Examination {
         if (Arrays.compareUnsigned(range.from(), range.to()) >= 0) {
             return List.of();
         }
-        return store.rows().keys(range.stored(range.from()), range.stored(range.to()), limit).stream()
+        return reader.keys(store.rows(), range.stored(range.from()), range.stored(range.to()), limit).stream()
                 .map(key -> Arrays.copyOfRange(key, 1, key.length))
                 .toList();
     }
 
     private void read(Range range, byte[] key) {
         steps++;
-        byte[] row = store.rows().get(range.stored(key));
+        byte[] row = query.sieve() == Query.Sieve.TOTALS ? store.rows().get(range.stored(key)) : reader.row(store.rows(), range.stored(key));
         if (row == null) {
             return;
         }

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.host;
 
+import org.jspecify.annotations.Nullable;
+import dev.vatline.kernel.vat.ImpliedEntries;
+import dev.vatline.base.Rows;
 import dev.vatline.base.Decoder;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Examination;
@@ -60,7 +63,7 @@ record VatFacts(
                         vat.notices.length(),
                         meters.of(vat.id, "")));
             }
-            case SAVED_SIZES -> List.of(new Fact.Sizes(key.major(), SavedSizes.describe(in)));
+            case SAVED_SIZES -> List.of(new Fact.Sizes(key.major(), store.savedSizes.describe(key.major(), in)));
             case LEAVING_VATS -> {
                 MoveOut move = MoveOut.read(in);
                 yield List.of(new Fact.Leaving(move.describe(store.kernel()), !move.canBeGivenUp()));
@@ -133,6 +136,16 @@ record VatFacts(
             }
             default -> OrderFacts.read(settings.caps(), space, key, in, valueBytes);
         };
+    }
+
+    @Override
+    public List<byte[]> keys(Rows rows, byte[] from, byte[] to, int limit) {
+        return Space.of(from) == Space.ENTRIES ? ImpliedEntries.keys(rows, from, to, limit) : rows.keys(from, to, limit);
+    }
+
+    @Override
+    public byte @Nullable [] row(Rows rows, byte[] key) {
+        return Space.of(key) == Space.ENTRIES ? ImpliedEntries.row(rows, key) : rows.get(key);
     }
 
     private Fact.Attendance attendance(Session session) {

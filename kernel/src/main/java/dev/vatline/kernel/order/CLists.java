@@ -37,6 +37,9 @@ public final class CLists {
     private long objects;
     private long settled;
 
+/** The unresolved promises that have no row, since a step stands for each. */
+private long implied;
+
     public CLists(Store store, Handles handles) {
         this.store = store;
         this.handles = handles;
@@ -48,6 +51,7 @@ public final class CLists {
         Sizes stored = storedSizes();
         objects = stored.objects;
         settled = stored.settled;
+implied = stored.unresolved + objects + settled - entries.size();
     }
 
     public @Nullable Entry peek(long holder, long name) {
@@ -134,8 +138,16 @@ public final class CLists {
         }
     }
 
+    public void countImplied(int change) { implied += change; }
+
+    /** Gives a row to an entry that a step has stood for. */
+    public void addImplied(long vat, Entry entry) {
+        implied--;
+        entries.add(vat, entry.handle.name, entry);
+    }
+
     public Sizes sizes() {
-        return new Sizes(objects, entries.size() - objects - settled, settled);
+        return new Sizes(objects, entries.size() + implied - objects - settled, settled);
     }
 
     /** Stores the sizes. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.Fence;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -95,10 +96,28 @@ public final class Entry {
     /** For the resolver of a step's result: its place's {@link Place#tailCalls}, which stays behind if the vat moves. */
     int tailCalls;
 
-    private Roster<Waiter> waiters = new Roster<>();
+    /** Most entries are of objects, and never need one. */
+private @Nullable Roster<Waiter> waiters;
 
     Entry(Handle handle) {
         this.handle = handle;
+    }
+
+    /** The entry of a result that has no place, as it would be if it had been made with the one step that awaits it. */
+    public static Entry ofAwaited(long promise, long step, long mentions, long sinceMillis, boolean hasMoved) {
+        Entry entry = new Entry(new Handle(promise, Names.maker(promise), Fence.NONE, 0));
+        entry.ticket = promise;
+        entry.mentions = mentions;
+        entry.sinceMillis = sinceMillis;
+        entry.origin = hasMoved ? Names.maker(promise) : Homes.NOWHERE;
+        entry.waiters = Roster.of(new Waiter(step, 1));
+        return entry;
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder();
+        write(out);
+        return out.finish();
     }
 
     public @Nullable Outcome outcome() {
@@ -125,7 +144,8 @@ public final class Entry {
     }
 
     public Roster<Waiter> waiters() {
-        return waiters;
+        if (waiters == null) { waiters = new Roster<>(); }
+return waiters;
     }
 
     /** Whether its holder can send on it and pass it. */
@@ -205,7 +225,7 @@ public final class Entry {
                     .flag(isShared)
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
-            waiters.write(out, Waiter::write);
+            waiters().write(out, Waiter::write);
             out.choice(attention).flag(isPinned);
         } else {
             out.number(tailCalls);

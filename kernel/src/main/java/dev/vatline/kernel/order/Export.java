@@ -34,6 +34,13 @@ public final class Export {
         this.promise = promise;
     }
 
+    /** A resolver that only its maker holds. */
+    static Export ofResolver(long promise) {
+        Export export = new Export(Names.NONE, promise);
+        export.count = Handles.MINTED_WEIGHT;
+        return export;
+    }
+
     /** {@link Names#NONE} for a resolver. */
     public long vat() {
         return vat;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.LongConsumer;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -24,6 +25,9 @@ public final class Exports {
 
     public States states = (_, _) -> null;
 
+    /** Has a place that {@linkplain Place#impliesResolver implies} its resolver add that one's row. */
+    LongConsumer impliedResolvers = _ -> {};
+
     private final Table<Export> exports;
     private final int self;
     private final Homes homes;
@@ -41,14 +45,19 @@ public final class Exports {
         homes.objectMade(vat);
     }
 
-    public void addResolver(long resolver, long promise) {
-        exports.add(resolver, 0, new Export(Names.NONE, promise));
-    }
+    void addResolver(long resolver, long promise) { exports.add(resolver, 0, Export.ofResolver(promise)); }
 
     public @Nullable Export find(long name) {
         return Names.isHost(name) && homes.makerOf(name) == self
                 ? new Export(Names.systemVat(Names.maker(name)), Names.NONE)
-                : exports.peek(name, 0);
+                : exports.peek(entered(name), 0); }
+
+    /** Gives a resolver its row, if it has been implied. Returns the name. */
+    private long entered(long name) {
+        if (Names.kind(name) == Names.Kind.RESOLVER && Names.maker(name) == self && exports.cached(name, 0) == null) {
+            impliedResolvers.accept(Names.beside(name, -1, Names.Kind.PROMISE));
+        }
+        return name;
     }
 
     /** An object's count, or zero if its row is not in memory. */
@@ -79,8 +88,7 @@ public final class Exports {
         return export == null ? RowHistory.MENTIONING_OWNER : export.rows;
     }
 
-    public void hold(long name, long weight) {
-        Export export = exports.edit(name, 0);
+    public void hold(long name, long weight) { Export export = exports.edit(entered(name), 0);
         if (export != null) {
             export.count += weight;
         }
@@ -97,8 +105,7 @@ public final class Exports {
      *
      * @return the promise that a resolver leaves undecided for ever, or {@link Names#NONE}
      */
-    public long release(long name, long weight) {
-        Export export = exports.edit(name, 0);
+    public long release(long name, long weight) { Export export = exports.edit(entered(name), 0);
         if (export == null) {
             return Names.NONE;
         }
@@ -218,13 +225,13 @@ public final class Exports {
 
     /** The promise that a resolver has yet to decide, or {@link Names#NONE}. */
     public long promiseOf(long resolver) {
-        Export export = exports.peek(resolver, 0);
+        Export export = exports.peek(entered(resolver), 0);
         return export == null ? Names.NONE : export.promise;
     }
 
     /** Uses a resolver up, and returns its promise, or {@link Names#NONE} if it had been used. */
     long takePromise(long resolver) {
-        Export export = exports.edit(resolver, 0);
+        Export export = exports.edit(entered(resolver), 0);
         if (export == null) {
             return Names.NONE;
         }

@@ -38,7 +38,7 @@ public final class Handles {
     /** What a handle asks its home for when it runs low. */
     static final long REFILL_WEIGHT = 1L << 32;
 
-    private static final long MINTED_WEIGHT = 1L << 24;
+    static final long MINTED_WEIGHT = 1L << 24;
     private static final long LOW_WEIGHT = 1L << 10;
     private static final long EXCESS_WEIGHT = 1L << 36;
     private static final int WIDEST_FENCE = 8;

@@ -26,7 +26,10 @@ final class Place {
         }
     }
 
-    /** Whether only a forwarder knows of it. */
+    private static final int HAS_RARE_FIELDS = 1;
+private static final int IMPLIES_RESOLVER = 2;
+
+/** Whether only a forwarder knows of it. */
     final boolean isHidden;
 
     /** Of the call whose result it is. */
@@ -80,11 +83,17 @@ final class Place {
     /** Whether a watch that may have been on its way round a cycle has come here before the resolution. */
     boolean wasSearched;
 
+    /** Whether {@linkplain #resolverOf its resolver} is still as it was made, and so needs no row among the exports. */
+    boolean impliesResolver;
+
     Place(boolean isHidden, Lineage lineage, int losses) {
         this.losses = losses;
         this.isHidden = isHidden;
         this.lineage = lineage;
     }
+
+    /** The only resolver that a promise's place can imply. */
+    static long resolverOf(long promise) { return Names.beside(promise, 1, Names.Kind.RESOLVER); }
 
     boolean isResolved() {
         return forwarder != null || value != null;
@@ -125,7 +134,7 @@ final class Place {
                 .optional(halt, Halt::write);
         boolean hasRareFields =
                 cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0 || wasSearched;
-        out.flag(hasRareFields);
+        out.tag((hasRareFields ? HAS_RARE_FIELDS : 0) | (impliesResolver ? IMPLIES_RESOLVER : 0));
         if (hasRareFields) {
             out.name(cancelledTicket).number(tailCalls).number(forwarders);
             out.number(losses).flag(wasSearched);
@@ -147,8 +156,9 @@ final class Place {
         place.heldBytes = in.number();
         place.convoy = in.count();
         place.halt = in.optional(Halt::read);
-        if (in.flag()) {
-            place.cancelledTicket = in.name();
+        int flags = in.below(2 * IMPLIES_RESOLVER);
+place.impliesResolver = (flags & IMPLIES_RESOLVER) != 0;
+if ((flags & HAS_RARE_FIELDS) != 0) { place.cancelledTicket = in.name();
             place.tailCalls = in.count();
             place.forwarders = in.amount();
             place.losses = in.count();

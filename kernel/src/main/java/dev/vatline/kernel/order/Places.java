@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.Objects;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -33,7 +34,8 @@ public final class Places {
     private final Store store;
     private final Agenda agenda;
     private final Alarms alarms;
-    private final Handles handles;
+    private final Exports exports;
+private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Adoption adoption;
@@ -45,8 +47,7 @@ public final class Places {
             Store store,
             Agenda agenda,
             Alarms alarms,
-            Handles handles,
-            CLists clists,
+            Exports exports, Handles handles, CLists clists,
             Transit transit,
             Adoption adoption,
             Supplier<FailureList> failures,
@@ -54,7 +55,8 @@ public final class Places {
         this.store = store;
         this.agenda = agenda;
         this.alarms = alarms;
-        this.handles = handles;
+        this.exports = exports;
+this.handles = handles;
         this.clists = clists;
         this.transit = transit;
         this.adoption = adoption;
@@ -63,6 +65,23 @@ public final class Places {
         places = store.table(Space.PLACES, Place::write, handles::readPlace);
         held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read));
         watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
+        exports.impliedResolvers = this::enterResolver;
+    }
+
+    /** Gives the resolver of a promise a row of its own, if the place has stood for it. */
+    private void enterResolver(long promise) {
+        Place place = peek(promise);
+        if (place != null && place.impliesResolver) {
+            Objects.requireNonNull(edit(promise)).impliesResolver = false;
+            exports.addResolver(Place.resolverOf(promise), promise);
+        }
+    }
+
+    private void remove(long promise) {
+        Place gone = places.remove(promise, 0);
+        if (gone != null && gone.impliesResolver) {
+            exports.addResolver(Place.resolverOf(promise), promise);
+        }
     }
 
     /** Makes a place with a count of one. */
@@ -223,8 +242,7 @@ public final class Places {
         if (place != null && (place.isResolved() || !place.isUnwanted())) {
             return false;
         }
-        places.remove(promise, 0);
-        return true;
+        remove(promise); return true;
     }
 
     /** Turns a forwarder that is part of a cycle into a broken promise. */
@@ -242,8 +260,7 @@ public final class Places {
             return;
         }
         if (place.isUnwanted()) {
-            places.remove(promise, 0);
-            if (place.forwarder != null) {
+            remove(promise); if (place.forwarder != null) {
                 handles.drop(place.forwarder);
             } else if (place.value instanceof Outcome.Failure) {
                 failures.get().dropUndoneCall(promise);

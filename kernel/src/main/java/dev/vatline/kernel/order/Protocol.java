@@ -71,7 +71,7 @@ public final class Protocol {
         Loops loops = new Loops(clists);
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
         retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
-        places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures, abandonments);
+        places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.frame.Copy;
+import java.util.Objects;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
@@ -32,8 +34,12 @@ public final class Sending {
         /** Nobody uses it. A failure goes to the operator's list. */
         record Unused() implements Result {}
 
-        /** The sender only waits for it, so it needs no place and no count. */
-        record Awaited(long promise) implements Result {}
+        /**
+         * The sender only waits for it, so it needs no place and no count.
+         *
+         * @param needsEntry false if a step will stand for that
+         */
+        record Awaited(long promise, boolean needsEntry) implements Result {}
 
         /**
          * The sender can call it and pass it.
@@ -82,8 +88,12 @@ public final class Sending {
 
     public void makePromise(long vat, long promise, long resolver) {
         makePlace(vat, promise, resolver).attention = Entry.Attention.UNUSED;
-        exports.addResolver(resolver, promise);
-        clists.use(vat, resolver);
+        if (resolver == Place.resolverOf(promise)) {
+            Objects.requireNonNull(places.edit(promise)).impliesResolver = true;
+        } else {
+            exports.addResolver(resolver, promise);
+        }
+        clists.adopt(vat, new Copy.OfObject(resolver, self, Handles.MINTED_WEIGHT, Fence.NONE));
     }
 
     /** Makes a promise that is resolved to something in the c-list. */
@@ -143,7 +153,7 @@ public final class Sending {
         long position = switch (result) {
             case Result.Unused _ -> relay.relay(draft, Reply.NONE, false);
             case Result.Returned(Reply reply) -> relay.relay(draft, reply, true);
-            case Result.Awaited(long promise) -> post(actor, draft, result, promise, Names.NONE);
+            case Result.Awaited(long promise, boolean _) -> post(actor, draft, result, promise, Names.NONE);
             case Result.Held(long promise, int _) -> post(actor, draft, result, promise, promise);
         };
         if (name != target && position != Position.NONE) {
@@ -269,9 +279,7 @@ public final class Sending {
         long position = relay.post(draft, new Reply(place, false, tailCalls, isSole ? watcher.sole() : watcher));
         if (position == Position.NONE) {
             refuse(vat, result, relay.refusal(draft));
-        } else if (place == Names.NONE) {
-            addResult(vat, new Handle(promise, self, Fence.NONE, 0));
-        } else {
+        } else if (result instanceof Result.Awaited awaited && awaited.needsEntry) { addResult(vat, new Handle(promise, self, Fence.NONE, 0)); } else if (place != Names.NONE) {
             addResult(vat, new Handle(promise, draft.through().home, Fence.of(position), 1)).attention =
                     Entry.Attention.OWED;
         }
@@ -282,7 +290,7 @@ public final class Sending {
         switch (result) {
             case Result.Unused _ -> replies.fail(Reply.NONE, failure);
             case Result.Returned(Reply reply) -> replies.fail(reply, failure.asRan());
-            case Result.Awaited(long promise) -> addBroken(vat, promise, failure);
+            case Result.Awaited(long promise, boolean _) -> addBroken(vat, promise, failure);
             case Result.Held(long promise, int _) -> addBroken(vat, promise, failure);
         }
     }

@@ -134,14 +134,7 @@ public final class Survey extends Tally {
         links.read(id, rows);
         lastBatches.put(id, 0L);
         Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
-        Space.EXPORTS.forEach(rows, (key, in) -> {
-            homes.put(key.major(), id);
-            Export export = Export.read(in);
-            resolvers.exported(key.major(), id, export);
-            if (export.isStrandedForOwner) {
-                grips.add(new Grip(id, export.vat, new Handle(key.major(), id, Fence.NONE, 0), true));
-            }
-        });
+        
         Space.REDIRECTS.forEach(rows, (key, in) -> {
             int home = in.count();
             redirects.put(new Key(id, key.major()), home);
@@ -278,14 +271,23 @@ public final class Survey extends Tally {
     }
 
     @Override
-    void count(long promise, Place place) {
+    void count(long name, Export export) {
+        super.count(name, export);
+        homes.put(name, kernel);
+        resolvers.exported(name, kernel, export);
+        if (export.isStrandedForOwner) {
+            grips.add(new Grip(kernel, export.vat, new Handle(name, kernel, Fence.NONE, 0), true));
+        }
+    }
+
+    @Override void count(long promise, Place place) {
         super.count(promise, place);
         homes.put(promise, kernel);
         paths.place(kernel, promise, place);
     }
 
     @Override
-    void count(Key key, Entry entry) {
+    public void count(Key key, Entry entry) {
         super.count(key, entry);
         Handle handle = entry.handle;
         if (entry.isUnresolved()) {

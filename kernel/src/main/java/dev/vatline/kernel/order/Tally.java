@@ -44,12 +44,7 @@ public sealed class Tally permits Survey {
     public void read(Rows rows) {
         Space.ABANDONED.forEach(rows, (key, _) -> abandonedKernels.add((int) key.major()));
         Space.DEPARTED_OBJECTS.forEach(rows, (key, _) -> departed.add(key.major()));
-        Space.EXPORTS.forEach(rows, (key, in) -> {
-            Export export = Export.read(in);
-            vatOfObject.put(key.major(), export.vat);
-            expect(export.count > 0, key.major(), "is held by nobody");
-            hold(key.major(), -export.count);
-        });
+        Space.EXPORTS.forEach(rows, (key, in) -> count(key.major(), Export.read(in)));
         Space.PLACES.forEach(rows, (key, in) -> count(key.major(), Place.read(in)));
         Space.ENTRIES.forEach(rows, (key, in) -> count(key, Entry.read(in)));
         Space.HELD.forEach(rows, (_, in) -> {
@@ -137,7 +132,16 @@ public sealed class Tally permits Survey {
         return counts;
     }
 
+    void count(long name, Export export) {
+        vatOfObject.put(name, export.vat);
+        expect(export.count > 0, name, "is held by nobody");
+        hold(name, -export.count);
+    }
+
     void count(long promise, Place place) {
+        if (place.impliesResolver) {
+            count(Place.resolverOf(promise), Export.ofResolver(promise));
+        }
         expect(!place.isResolved() || place.count > 0, promise, "has not retired");
         hold(promise, -place.count);
         if (place.forwarder != null) {
@@ -151,7 +155,7 @@ public sealed class Tally permits Survey {
         }
     }
 
-    void count(Key key, Entry entry) {
+    public void count(Key key, Entry entry) {
         expect(
                 entry.mentions > 0
                         || ((entry.isUnresolved() || keptEntries.contains(key)) && entry.isShared && entry.calls > 0),

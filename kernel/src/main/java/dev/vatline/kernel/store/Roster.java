@@ -18,6 +18,12 @@ public final class Roster<V> {
     long head;
     long tail;
 
+    public static <V> Roster<V> of(V only) {
+        Roster<V> roster = new Roster<>();
+        roster.first = only;
+        return roster;
+    }
+
     public boolean isEmpty() {
         return first == null && id == Names.NONE;
     }

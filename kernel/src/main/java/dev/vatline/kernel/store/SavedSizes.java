@@ -1,5 +1,8 @@
 package dev.vatline.kernel.store;
 
+import java.util.function.BiConsumer;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.SizeRows.Counts;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -25,56 +28,29 @@ public final class SavedSizes {
     /** A vat with fewer rows than this has each one read, because its sample would say too little. */
     private static final int ALWAYS_EXACT_ROWS = 64;
 
-    private static final class Counts {
-        long objects;
-        long references;
-        long continuations;
-        long bytes;
-        long rows;
-        long rowBytes;
-        long sampledRows;
-        long sampledBytes;
-        boolean isEstimate;
 
-        boolean isZero() {
-            return (objects | references | continuations | rows | sampledRows) == 0;
-        }
+    final SizeRows counters;
 
-        void write(Encoder out) {
-            out.number(objects).number(references).number(continuations).number(bytes);
-            out.number(rows).number(rowBytes).number(sampledRows).number(sampledBytes);
-            out.flag(isEstimate);
-        }
+SavedSizes(Store store) { counters = new SizeRows(store); }
 
-        static Counts read(Decoder in) {
-            Counts counts = new Counts();
-            counts.objects = in.number();
-            counts.references = in.number();
-            counts.continuations = in.number();
-            counts.bytes = in.number();
-            counts.rows = in.number();
-            counts.rowBytes = in.number();
-            counts.sampledRows = in.number();
-            counts.sampledBytes = in.number();
-            counts.isEstimate = in.flag();
-            return counts;
-        }
-    }
+    /** Whether another flush should follow soon, even if nothing changes. */
+public boolean wantsFlush() { return counters.hasNotes(); }
 
-    private final Table<Counts> table;
-    private final List<Long> emptied = new ArrayList<>();
-
-    SavedSizes(Store store) {
-        table = store.table(Space.SAVED_SIZES, Counts::write, Counts::read);
-    }
-
-    /** What a vat has saved. If that is an estimate, it is of its tables' rows and their bytes. */
+/** What a vat has saved. If that is an estimate, it is of its tables' rows and their bytes. */
     public record Totals(
             long objects, long tableRows, long references, long continuations, long bytes, boolean isEstimate) {}
 
-    /** What a stored row of counters says. */
-    public static Totals describe(Decoder row) {
-        Counts counts = Counts.read(row);
+    /** What a vat has saved, given its stored row. */
+    public Totals describe(long vat, Decoder row) {
+        return totals(counters.latest(vat, row));
+    }
+
+    /** What each vat has saved, by the counters in a small kernel's sealed rows. */
+    public static void forEach(Rows rows, BiConsumer<Long, Totals> action) {
+        SizeRows.readAll(rows).forEach((vat, counts) -> action.accept(vat, totals(counts)));
+    }
+
+    private static Totals totals(Counts counts) {
         return new Totals(
                 counts.objects,
                 counts.isEstimate ? SAMPLE * counts.sampledRows : counts.rows,
@@ -86,41 +62,32 @@ public final class SavedSizes {
 
     /** Whether an object's row must be read before it is changed, for the counters' sake. */
     public boolean needsOldRow(long vat, byte[] key) {
-        Counts counts = table.peek(vat, 0);
+        Counts counts = counters.peek(vat);
         return counts == null || (!counts.isEstimate && counts.rows < ALWAYS_EXACT_ROWS) || isSampled(key);
     }
 
     /** Follows a change to an object's row that was not read first. */
     public void objectRowChangedUnread(long vat) {
-        Counts counts = table.peek(vat, 0);
+        Counts counts = counters.peek(vat);
         if (counts != null && !counts.isEstimate) {
-            counts = edit(vat);
+            counts = counters.edit(vat);
             counts.isEstimate = true;
             counts.rows = 0;
             counts.rowBytes = 0;
         }
     }
 
-    /** Comes after the other tables have been flushed. */
-    void removeEmptied() {
-        for (long vat : emptied) {
-            Counts counts = table.peek(vat, 0);
-            if (counts != null && counts.isZero()) {
-                table.remove(vat, 0);
-            }
-        }
-        emptied.clear();
-    }
+    
 
     /** Follows a write to one of the {@link #SPACES} whose major keys are vats. */
     public void tableRowChanged(Space space, long holder, int rows, long bytes) {
         if ((rows != 0 || bytes != 0) && isListed(holder)) {
-            Counts counts = edit(holder);
+            Counts counts = counters.edit(holder);
             counts.objects += space == Space.STATES ? rows : 0;
             counts.references += space == Space.ENTRIES ? rows : 0;
             counts.continuations += space == Space.CONTINUATIONS ? rows : 0;
             counts.bytes += bytes;
-            noteIfZero(holder, counts);
+            
         }
     }
 
@@ -128,7 +95,7 @@ public final class SavedSizes {
     public void objectRowChanged(long vat, byte[] key, @Nullable Value old, @Nullable Value row) {
         int rows = (row == null ? 0 : 1) - (old == null ? 0 : 1);
         long bytes = (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
-        if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) { Counts counts = edit(vat);
+        if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) { Counts counts = counters.edit(vat);
             if (!counts.isEstimate) {
                 counts.rows += rows;
                 counts.rowBytes += bytes;
@@ -137,24 +104,16 @@ public final class SavedSizes {
                 counts.sampledRows += rows;
                 counts.sampledBytes += bytes;
             }
-            noteIfZero(vat, counts);
+            
         }
     }
 
     private boolean isEstimated(long vat) {
-        Counts counts = table.peek(vat, 0);
+        Counts counts = counters.peek(vat);
         return counts != null && counts.isEstimate;
     }
 
-    private Counts edit(long vat) {
-        return table.editOrAdd(vat, 0, Counts::new);
-    }
-
-    private void noteIfZero(long vat, Counts counts) {
-        if (counts.isZero()) {
-            emptied.add(vat);
-        }
-    }
+    
 
     /** Whether a holder has counters. A place has none, and neither has the system vat. */
     public static boolean isListed(long holder) {

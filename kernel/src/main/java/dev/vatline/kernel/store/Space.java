@@ -145,8 +145,12 @@ public enum Space {
     TABS(70),
     /** (0, 0): what operators' latest decisions on parked turns and failures came to. */
     DECISIONS(71),
+
     /** (vat, 0): a vat that waits for the time to be confirmed. */
-    TIME_WAITS(72);
+    TIME_WAITS(72),
+    /** (index, 0): the saved sizes of the vats that one batch changed. See {@link SizeRows}. */
+    SIZE_NOTES(73);
+
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -48,7 +48,7 @@ public final class Store {
     private final Map<Space, Table<?>> tables = new EnumMap<>(Space.class);
 
     /** The tables that have changed or fetched a row since the last flush. */
-    private final Deque<Table<?>> usedTables = new ArrayDeque<>();
+    private final List<Table<?>> usedTables = new ArrayList<>();
 
     private final long[] sizes = new long[Space.CODES];
     private final Encoder encoder = new Encoder(1024);
@@ -241,9 +241,15 @@ public final class Store {
     /** Writes every change to the rows. Values that were taken from a table must not be used after this. */
     public void flush() {
         boolean changed = changes > 0;
-        flushTables();
-        savedSizes.removeEmptied();
-        flushTables();
+        // Flushing any other table can change the saved sizes, which therefore go last.
+        for (int index = 0; index < usedTables.size(); index++) {
+            if (usedTables.get(index).space() != Space.SAVED_SIZES) {
+                flush(usedTables.get(index));
+            }
+        }
+        savedSizes.counters.seal();
+        flush(tableOf(Space.SAVED_SIZES));
+        usedTables.clear();
         blobs.flush();
         if (changed) {
             encoder.number(version)
@@ -263,17 +269,7 @@ public final class Store {
         copiedBytes = 0;
     }
 
-    /** Flushing one table can change that of the saved sizes, which therefore goes last. */
-    private void flushTables() {
-        for (Table<?> table = usedTables.poll(); table != null; table = usedTables.poll()) {
-            if (table.space() == Space.SAVED_SIZES && !usedTables.isEmpty()) {
-                usedTables.add(table);
-                continue;
-            }
-            table.flush(cachedRows);
-            sizes[table.space().code()] = table.size();
-        }
-    }
+    private void flush(Table<?> table) { table.flush(cachedRows); sizes[table.space().code()] = table.size(); }
 
     void noteUsed(Table<?> table) {
         usedTables.add(table);

@@ -113,6 +113,11 @@ public interface Delivery {
     /** A name that nothing has had before. */
     long fresh(Names.Kind kind);
 
+    /** An id for an {@link Act.Await}. Any fresh one would do, but with this the kernel can save a row. */
+    default long freshStep(long[] promises, long deadlineMillis) {
+        return fresh(Names.Kind.RECORD);
+    }
+
     /**
      * Random bits, drawn whenever the kernel is opened. Rows that were restored or went back count through the same names
      * again, so an id that leaves the cluster starts with these.

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.Entry;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Continuation {
     public static final int NO_CONNECTION = -1;
 
+    private static final int IS_CALL = 1;
+    private static final int IMPLIES_ENTRY = 2;
+    private static final int HAS_MOVED = 4;
+
     public final long object;
     public Value message;
 
@@ -36,6 +41,12 @@ public final class Continuation {
     public long missing;
 
     public long sinceMillis;
+
+    /** Whether its one promise has no entry yet. See {@link ImpliedEntries}. */
+    boolean impliesEntry;
+
+    /** Whether it has come from another kernel with such a promise. */
+    boolean hasMoved;
 
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     public int connection = NO_CONNECTION;
@@ -65,6 +76,14 @@ public final class Continuation {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
     }
 
+    Entry impliedEntry() {
+        long mentions = 1;
+        for (long name : message.references()) {
+            mentions += name == promises[0] ? 1 : 0;
+        }
+        return Entry.ofAwaited(promises[0], ImpliedEntries.stepOf(promises[0]), mentions, sinceMillis, hasMoved);
+    }
+
     /** The promises that it waits for. */
     public long[] awaited() {
         return connection == NO_CONNECTION ? promises : Value.EMPTY.references();
@@ -86,7 +105,7 @@ public final class Continuation {
         (chain == null ? message : Value.EMPTY).write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
         out.optional(trace, Trace::write)
-                .flag(isCall)
+                .tag((isCall ? IS_CALL : 0) | (impliesEntry ? IMPLIES_ENTRY : 0) | (hasMoved ? HAS_MOVED : 0))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
@@ -97,8 +116,15 @@ public final class Continuation {
     }
 
     public static Continuation read(Decoder in) {
-        Continuation continuation = new Continuation(
-                in.name(), Value.read(in), in.names(), readDeadline(in), in.optional(Trace::read), in.flag());
+        long object = in.name();
+        Value message = Value.read(in);
+        long[] promises = in.names();
+        long deadlineMillis = readDeadline(in);
+        Trace trace = in.optional(Trace::read);
+        int flags = in.below(2 * HAS_MOVED);
+        Continuation continuation = new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
+        continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
+        continuation.hasMoved = (flags & HAS_MOVED) != 0;
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();

@@ -70,7 +70,12 @@ public final class Continuations {
         long deadlineMillis = Math.max(0, await.deadlineMillis());
         Continuation continuation =
                 new Continuation(await.object(), await.message(), promises, deadlineMillis, trace, false);
+        continuation.impliesEntry = Uses.mayImplyEntry(await) && clists.peek(vat, listed[0]) == null;
         keep(vat, await.id(), continuation);
+        if (continuation.impliesEntry) {
+            continuation.missing = 1;
+            return;
+        }
         Map<Long, Integer> times = promises.length == listed.length ? Map.of() : count(listed);
         long missing = await.needed();
         for (long promise : promises) {
@@ -107,13 +112,29 @@ public final class Continuations {
         continuation.sinceMillis = homes.timeOf(vat, store.timeMillis());
         continuations.add(vat, id, continuation);
         exports.hold(continuation.object, 1);
-        clists.mention(vat, continuation.message.references());
-        clists.mention(vat, continuation.promises);
+        if (continuation.impliesEntry) {
+            clists.countImplied(1);
+            for (long name : continuation.message.references()) {
+                if (name != continuation.promises[0]) {
+                    clists.mention(vat, name);
+                }
+            }
+        } else {
+            clists.mention(vat, continuation.message.references()); clists.mention(vat, continuation.promises);
+        }
         setAlarm(vat, id, continuation);
     }
 
-    @Nullable
-    public Continuation peek(long vat, long id) {
+    /** Makes a promise's entry, if that has been {@linkplain ImpliedEntries implied}. Its answer must follow. */
+    public void expectAnswer(long vat, long promise) {
+        Continuation step = continuations.peek(vat, ImpliedEntries.stepOf(promise));
+        if (step != null && step.impliesEntry) {
+            Objects.requireNonNull(continuations.edit(vat, ImpliedEntries.stepOf(promise))).impliesEntry = false;
+            clists.addImplied(vat, step.impliedEntry());
+        }
+    }
+
+    @Nullable public Continuation peek(long vat, long id) {
         return continuations.peek(vat, id);
     }
 
@@ -126,6 +147,10 @@ public final class Continuations {
     public void putCopy(long vat, long id, byte @Nullable [] row) {
         Continuation copy = row == null ? null : Decoder.whole(row, Continuation::read);
         Continuation old = copy == null ? continuations.remove(vat, id) : continuations.put(vat, id, copy);
+        clists.countImplied(impliedBy(copy) - impliedBy(old));
+        if (copy != null) {
+            copy.hasMoved = copy.impliesEntry;
+        }
         if (copy != null && old == null) {
             setAlarm(vat, id, copy);
             if (copy.connection != Continuation.NO_CONNECTION) {
@@ -235,8 +260,8 @@ public final class Continuations {
         if (continuation == null) {
             return null;
         }
-        for (long promise : continuation.promises) {
-            Entry entry = clists.edit(vat, promise);
+        if (continuation.impliesEntry) { clists.addImplied(vat, continuation.impliedEntry()); }
+for (long promise : continuation.promises) { Entry entry = clists.edit(vat, promise);
             if (entry != null) {
                 waiters.remove(entry.waiters(), id);
             }
@@ -261,7 +286,9 @@ public final class Continuations {
         return continuations.minors(vat, 0, limit);
     }
 
-    private static Map<Long, Integer> count(long[] names) {
+    private static int impliedBy(@Nullable Continuation step) { return step != null && step.impliesEntry ? 1 : 0; }
+
+private static Map<Long, Integer> count(long[] names) {
         Map<Long, Integer> times = new HashMap<>();
         for (long name : names) {
             times.merge(name, 1, Integer::sum);

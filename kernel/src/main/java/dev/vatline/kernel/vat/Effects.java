@@ -155,7 +155,7 @@ public record Effects(
         if (use.isReturned) {
             return new Sending.Result.Returned(Objects.requireNonNull(reply));
         }
-        return use.isAwaited ? new Sending.Result.Awaited(promise) : new Sending.Result.Unused();
+        return use.isAwaited ? new Sending.Result.Awaited(promise, !use.isImplied) : new Sending.Result.Unused();
     }
 
     /** An idle vat must see that this kernel has switched, or it would run its version early if that were staged again. */

@@ -264,8 +264,9 @@ public final class Turns {
         private Runnable whenSaved = () -> {};
         private long pardonedMillis;
         private long stepId = Names.NONE;
-        private boolean isHandingOut;
-        private boolean hasReadTime;
+private long lastAwaited = Names.NONE;
+private boolean isHandingOut;
+private boolean hasReadTime;
         private HandOuts.@Nullable Plan standIns;
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
@@ -525,7 +526,16 @@ public final class Turns {
         }
 
         @Override
-        public long idPrefix() {
+        public long freshStep(long[] promises, long deadlineMillis) {
+            boolean isForOneResult = promises.length == 1 && deadlineMillis == Act.Await.NEVER && Names.isPromise(promises[0]) && isFresh(promises[0]);
+            if (!isForOneResult || promises[0] <= lastAwaited) {
+                return fresh(Names.Kind.RECORD);
+            }
+            lastAwaited = promises[0];
+            return ImpliedEntries.stepOf(lastAwaited);
+        }
+
+        @Override public long idPrefix() {
             return idPrefix;
         }
 

@@ -19,6 +19,9 @@ final class Uses {
         boolean isAwaited;
         boolean isReturned;
 
+/** Whether only one step awaits it, which {@linkplain #mayImplyEntry may stand for its entry}. */
+boolean isImplied;
+
         /** Whether it is stored or passed, or could be used again before it has settled. */
         boolean escapes;
 
@@ -40,6 +43,10 @@ final class Uses {
         } else {
             escape(outcome.references());
         }
+    }
+
+    static boolean mayImplyEntry(Act.Await await) {
+        return await.promises().length == 1 && await.needed() == 1 && Names.isPromise(await.promises()[0]) && await.id() == ImpliedEntries.stepOf(await.promises()[0]);
     }
 
     Use of(long result) {
@@ -111,7 +118,8 @@ final class Uses {
         for (long name : awaited) {
             Use use = find(name);
             if (use != null) {
-                use.isAwaited = true;
+                use.isImplied = !use.isAwaited && mayImplyEntry(await);
+use.isAwaited = true;
             }
         }
         for (long name : await.message().references()) {

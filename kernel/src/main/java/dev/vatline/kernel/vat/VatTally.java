@@ -46,6 +46,7 @@ public final class VatTally {
             tally.mention(key.major(), Names.NONE, continuation.message.references());
             tally.mention(key.major(), Names.NONE, continuation.promises);
             tally.carry(continuation.rest());
+if (continuation.impliesEntry) { tally.count(new Key(key.major(), continuation.promises[0]), continuation.impliedEntry()); }
             if (continuation.isCall) {
                 tally.keptCall(key.major(), key.minor());
             }
@@ -84,9 +85,7 @@ public final class VatTally {
         Space.ENTRIES.forEach(rows, (key, _) -> count.accept(key.major(), 1));
         Space.CONTINUATIONS.forEach(rows, (key, _) -> count.accept(key.major(), 2));
         Space.OBJECT_ROWS.forEach(rows, (key, _) -> count.accept(tally.vatOf(key.major(), key.major()), 3));
-        Space.SAVED_SIZES.forEach(rows, (key, in) -> {
-            SavedSizes.Totals sizes = SavedSizes.describe(in);
-            long[] found = excess.computeIfAbsent(key.major(), _ -> new long[4]);
+        SavedSizes.forEach(rows, (vat, sizes) -> { long[] found = excess.computeIfAbsent(vat, _ -> new long[4]);
             found[0] -= sizes.objects();
             found[1] -= sizes.references();
             found[2] -= sizes.continuations();

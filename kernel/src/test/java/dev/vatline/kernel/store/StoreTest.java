@@ -190,6 +190,39 @@ class StoreTest {
         assertThat(taken).isEqualTo(added);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 1000})
+    void manyVatsSavedSizesStayExactThoughTheirRowsAreSeldomWritten(int cachedRows) {
+        SplittableRandom dice = new SplittableRandom(cachedRows);
+        Map<Long, Long> objects = new TreeMap<>();
+        open(cachedRows);
+        int batches = 1500;
+        for (int batch = 0; batch < batches; batch++) {
+            for (int turn = 0; turn < 10; turn++) {
+                long vat = Names.of(KERNEL, 100 + dice.nextInt(50), Names.Kind.RECORD);
+                long count = objects.getOrDefault(vat, 0L);
+                if (count > 0 && dice.nextInt(3) == 0) {
+                    table.remove(vat, --count);
+                } else {
+                    table.add(vat, count++, new long[1]);
+                }
+                objects.put(vat, count);
+                objects.remove(vat, 0L);
+            }
+            store.flush();
+            if (dice.nextInt(20) == 0) {
+                open(cachedRows);
+                Map<Long, Long> counted = new TreeMap<>();
+                SavedSizes.forEach(rows, (vat, totals) -> counted.put(vat, totals.objects()));
+                assertThat(counted).isEqualTo(objects);
+                counted.clear();
+                Space.SAVED_SIZES.forEach(rows, (key, in) -> counted.put(key.major(), store.savedSizes.describe(key.major(), in).objects()));
+                assertThat(counted).isEqualTo(objects);
+            }
+        }
+        assertThat(rows.writes()).as("ten objects, the header and a note").isLessThan(14L * batches);
+    }
+
     @Test void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
         open(100_000);
         IntStream.range(0, 20_000).forEach(row -> table.add(row % 7, row, new long[] {row}));

@@ -1,5 +1,7 @@
 package dev.vatline.node.migration;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,7 +129,9 @@ class MigrationsTest {
 
         finish(new GroupMigrator(kernel, List.of(new ListedTableSizes(), new CountedSizes(), new CountedSizes())));
 
-        SavedSizes.Totals totals = SavedSizes.describe(new Decoder(rows.get(Key.toBytes(Space.SAVED_SIZES, VAT, 0))));
+        Map<Long, SavedSizes.Totals> sizes = new HashMap<>();
+SavedSizes.forEach(rows, sizes::put);
+SavedSizes.Totals totals = sizes.get(VAT);
         assertThat(totals)
                 .isEqualTo(new SavedSizes.Totals(
                         0, 3_000, 0, 0, 3_000L * mentionOf(OTHER).sizeBytes(), false));

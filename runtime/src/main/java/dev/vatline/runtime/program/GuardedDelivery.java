@@ -115,6 +115,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public long freshStep(long[] promises, long deadlineMillis) {
+        return kernel.freshStep(promises, deadlineMillis);
+    }
+
+    @Override
     public long idPrefix() {
         return kernel.idPrefix();
     }

@@ -40,7 +40,7 @@ final class Step implements NameHandle, InvocationHandler {
     private long promise = Names.NONE;
     private long resolver = Names.NONE;
 
-    Step(TurnScope scope, LiveObject owner, Wait wait) {
+    Step(TurnScope scope, LiveObject owner, long id, Wait wait) {
         RemoteType declared = owner.type().steps();
         if (declared == null) {
             throw ValueException.unsupported(owner.type().type().getSimpleName()
@@ -49,7 +49,7 @@ final class Step implements NameHandle, InvocationHandler {
         this.scope = scope;
         this.owner = owner;
         this.steps = declared;
-        this.id = scope.delivery().fresh(Names.Kind.RECORD);
+        this.id = id;
         this.wait = wait;
     }
 

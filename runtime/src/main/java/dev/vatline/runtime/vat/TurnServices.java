@@ -130,7 +130,8 @@ final class TurnServices extends CurrentTurn {
     @Override
     public <S> Timer whenCut(Durable<S> owner, Remote reference, Consumer<S> naming) {
         long name = mention(reference);
-        return cancellable(step(owner, (id, object, message) -> new Act.AwaitCut(id, object, message, name)), naming);
+        long fresh = scope.delivery().fresh(Names.Kind.RECORD);
+return cancellable(step(owner, fresh, (id, object, message) -> new Act.AwaitCut(id, object, message, name)), naming);
     }
 
     @Override
@@ -163,13 +164,11 @@ final class TurnServices extends CurrentTurn {
         int stillNeeded = Math.max(0, needed - (names.length - named));
         long[] awaited = Arrays.copyOf(names, named);
         long deadlineMillis = millis(deadline);
-        return step(
-                owner,
-                (id, object, message) -> new Act.Await(id, object, message, awaited, stillNeeded, deadlineMillis));
+        return step(owner, scope.delivery().freshStep(awaited, deadlineMillis), (id, object, message) -> new Act.Await(id, object, message, awaited, stillNeeded, deadlineMillis));
     }
 
-    private Step step(Durable<?> owner, Step.Wait wait) {
-        Step step = new Step(scope, scope.live(owner), wait);
+    private Step step(Durable<?> owner, long id, Step.Wait wait) {
+        Step step = new Step(scope, scope.live(owner), id, wait);
         scope.addStep(step);
         return step;
     }

@@ -26,12 +26,11 @@ final class ByteCounts {
             }
         });
         Map<Long, Long> saved = savedBytes(rows);
-        Space.SAVED_SIZES.forEach(rows, (key, in) -> {
-            SavedSizes.Totals totals = SavedSizes.describe(in);
+        SavedSizes.forEach(rows, (vat, totals) -> {
             if (!totals.isEstimate()
                     && all(rows, Space.BLOB_COUNTS).isEmpty()
-                    && totals.bytes() != saved.get(key.major())) {
-                wrong.add(Names.show(key.major()) + " has " + saved.get(key.major()) + " bytes, and counts " + totals);
+                    && totals.bytes() != saved.get(vat)) {
+                wrong.add(Names.show(vat) + " has " + saved.get(vat) + " bytes, and counts " + totals);
             }
         });
         return wrong;

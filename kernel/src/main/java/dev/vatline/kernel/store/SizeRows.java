@@ -1,0 +1,171 @@
+package dev.vatline.kernel.store;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
+
+/**
+ * Stores the counters of {@link SavedSizes}. Nearly every turn changes its vat's, so a batch that changes many vats writes them all
+ * in one <em>note</em>, and their own rows only now and then. A vat's latest note overrides its row, which it always has too.
+ */
+final class SizeRows {
+    static final class Counts {
+        long objects;
+        long references;
+        long continuations;
+        long bytes;
+        long rows;
+        long rowBytes;
+        long sampledRows;
+        long sampledBytes;
+        boolean isEstimate;
+private boolean isChanged;
+private boolean isNewerThanRow;
+
+        boolean isZero() {
+            return (objects | references | continuations | rows | sampledRows) == 0;
+        }
+
+        void write(Encoder out) {
+            out.number(objects).number(references).number(continuations).number(bytes);
+            out.number(rows).number(rowBytes).number(sampledRows).number(sampledBytes);
+            out.flag(isEstimate);
+        }
+
+        static Counts read(Decoder in) {
+            Counts counts = new Counts();
+            counts.objects = in.number();
+            counts.references = in.number();
+            counts.continuations = in.number();
+            counts.bytes = in.number();
+            counts.rows = in.number();
+            counts.rowBytes = in.number();
+            counts.sampledRows = in.number();
+            counts.sampledBytes = in.number();
+            counts.isEstimate = in.flag();
+            return counts;
+        }
+    }
+
+    private static final int LEAST_NOTED_VATS = 3;
+
+    /** With this many notes, or vats or bytes in them, the rows are written and the notes deleted. */
+    private static final int MOST_NOTES = 512;
+
+    private static final int MOST_NOTED_VATS = 2048;
+    private static final int MOST_NOTED_BYTES = 1 << 19;
+
+    /** So they are when no counter has changed for this many seals. */
+private static final int QUIET_SEALS = 4;
+
+private record Change(long vat, Counts counts) {}
+
+    private final Store store;
+    private final Table<Counts> table;
+    private final Map<Long, Counts> newerThanRows = new LinkedHashMap<>();
+    private final List<Change> changes = new ArrayList<>();
+    private int notes;
+private int quietSeals;
+    private long notedBytes;
+
+    SizeRows(Store store) {
+        this.store = store;
+        table = store.table(Space.SAVED_SIZES, Counts::write, Counts::read);
+        Space.SIZE_NOTES.forEach(store.rows(), (_, in) -> {
+            notes++;
+            notedBytes += in.remaining();
+            readNote(in, newerThanRows);
+        });
+    }
+
+    /** Every vat's counters in a kernel's sealed rows. */
+    static Map<Long, Counts> readAll(Rows rows) {
+        Map<Long, Counts> all = new TreeMap<>();
+        Space.SAVED_SIZES.forEach(rows, (key, in) -> all.put(key.major(), Counts.read(in)));
+        Space.SIZE_NOTES.forEach(rows, (_, in) -> readNote(in, all));
+        return all;
+    }
+
+    /** A vat's counters, given its stored row. */
+    Counts latest(long vat, Decoder row) {
+        return Objects.requireNonNullElse(newerThanRows.get(vat), Counts.read(row));
+    }
+
+    boolean hasNotes() { return notes > 0; }
+
+@Nullable Counts peek(long vat) {
+        Counts counts = table.cached(vat, 0);
+        counts = counts != null && counts.isNewerThanRow ? counts : newerThanRows.getOrDefault(vat, counts);
+        return counts != null ? counts : table.peek(vat, 0);
+    }
+
+    Counts edit(long vat) {
+        Counts counts = peek(vat);
+        counts = counts != null ? counts : table.add(vat, 0, new Counts());
+        if (!counts.isChanged) {
+            counts.isChanged = true;
+            changes.add(new Change(vat, counts));
+            store.noteChange();
+        }
+        return counts;
+    }
+
+    /** Comes after the other tables have been flushed, and before its own is. */
+    void seal() {
+        if (changes.isEmpty()) {
+            if (hasNotes() && ++quietSeals >= QUIET_SEALS) {
+                writeRows();
+            }
+            return;
+        }
+        quietSeals = 0;
+        boolean isNoted = (hasNotes() || changes.size() >= LEAST_NOTED_VATS) && notes < MOST_NOTES && notedBytes < MOST_NOTED_BYTES
+                && newerThanRows.size() < MOST_NOTED_VATS;
+        for (Change change : changes) {
+            change.counts.isChanged = false;
+            isNoted &= !change.counts.isZero();
+            if (!change.counts.isNewerThanRow) {
+                change.counts.isNewerThanRow = true;
+                newerThanRows.put(change.vat, change.counts);
+            }
+        }
+        if (isNoted) {
+            byte[] note = new Encoder(1024).list(changes, (it, out) -> it.counts.write(out.name(it.vat))).finish();
+notedBytes += note.length;
+store.rowsToChange().insert(noteKey(notes++), note);
+        } else {
+            writeRows();
+        }
+        changes.clear();
+    }
+
+    private void writeRows() {
+        newerThanRows.forEach((vat, counts) -> {
+            counts.isNewerThanRow = false;
+            if (counts.isZero()) {
+                table.remove(vat, 0);
+            } else {
+                table.put(vat, 0, counts);
+            }
+        });
+        newerThanRows.clear(); notedBytes = 0;
+        while (notes > 0) {
+            store.rowsToChange().delete(noteKey(--notes));
+        }
+    }
+
+    private static byte[] noteKey(int index) {
+        return Key.toBytes(Space.SIZE_NOTES, index, 0);
+    }
+
+    private static void readNote(Decoder in, Map<Long, Counts> byVat) {
+        in.list(from -> new Change(from.name(), Counts.read(from))).forEach(it -> byVat.put(it.vat, it.counts));
+    }
+}
