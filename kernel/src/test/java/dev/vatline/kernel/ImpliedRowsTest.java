@@ -1,20 +1,21 @@
 package dev.vatline.kernel;
 
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Act;
-import dev.vatline.kernel.examine.Fact;
-import dev.vatline.kernel.examine.Range;
-import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.rig.Script;
-import static dev.vatline.kernel.rig.Wording.value;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Ann awaits Bob's answer, which is a promise that he has yet to resolve. */
 class ImpliedRowsTest {
@@ -70,7 +71,10 @@ class ImpliedRowsTest {
                     .filteredOn(fact -> fact instanceof Fact.Holding entry && entry.name() == result)
                     .hasSize(1);
         }
-        assertThat(script.kernel(1).examine(Query.of(Range.under(Space.ENTRIES, vat, result + 1))).facts()).isEmpty();
+        assertThat(script.kernel(1)
+                        .examine(Query.of(Range.under(Space.ENTRIES, vat, result + 1)))
+                        .facts())
+                .isEmpty();
     }
 
     @Test
@@ -83,8 +87,8 @@ class ImpliedRowsTest {
         script.client.tell(bob, "release");
         script.settle();
         assertThat(answers).containsExactly(new Outcome.Data(value("yes")));
-script.client.await(script.move(ann, 0, 1));
-script.client.await(script.move(bob, 1, 2));
+        script.client.await(script.move(ann, 0, 1));
+        script.client.await(script.move(bob, 1, 2));
     }
 
     @Test

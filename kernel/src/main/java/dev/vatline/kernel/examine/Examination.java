@@ -1,8 +1,8 @@
 package dev.vatline.kernel.examine;
 
-import dev.vatline.base.Rows;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import java.nio.ByteBuffer;
@@ -119,7 +119,9 @@ public final class Examination {
 
     private void read(Range range, byte[] key) {
         steps++;
-        byte[] row = query.sieve() == Query.Sieve.TOTALS ? store.rows().get(range.stored(key)) : reader.row(store.rows(), range.stored(key));
+        byte[] row = query.sieve() == Query.Sieve.TOTALS
+                ? store.rows().get(range.stored(key))
+                : reader.row(store.rows(), range.stored(key));
         if (row == null) {
             return;
         }

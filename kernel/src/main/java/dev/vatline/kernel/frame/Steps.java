@@ -66,7 +66,9 @@ public final class Steps {
 
     public void write(Encoder out) {
         out.number(length);
-for (Steps steps = this; steps != null; steps = steps.rest) { steps.first.write(out); }
+        for (Steps steps = this; steps != null; steps = steps.rest) {
+            steps.first.write(out);
+        }
     }
 
     public static Steps read(Decoder in) {

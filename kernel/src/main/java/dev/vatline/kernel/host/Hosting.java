@@ -129,7 +129,7 @@ public final class Hosting {
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
         Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists, protocol.exports);
-vats.firstMail = lookahead::expect;
+        vats.firstMail = lookahead::expect;
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
                 vats,

@@ -245,8 +245,10 @@ public record Scheduler(
                 if (vat.isSession && told.isCertain()) {
                     sessions.noteCertain(vat.id, told);
                 }
-                if (!vat.isSession && told.ticket() == told.promise()) { continuations.expectAnswer(vat.id, told.promise()); }
-protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
+                if (!vat.isSession && told.ticket() == told.promise()) {
+                    continuations.expectAnswer(vat.id, told.promise());
+                }
+                protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
             }
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {

@@ -1,9 +1,7 @@
 package dev.vatline.kernel.host;
 
-import org.jspecify.annotations.Nullable;
-import dev.vatline.kernel.vat.ImpliedEntries;
-import dev.vatline.base.Rows;
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Excerpt;
@@ -16,13 +14,13 @@ import dev.vatline.kernel.order.OrderFacts;
 import dev.vatline.kernel.session.Session;
 import dev.vatline.kernel.session.Sessions;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.LinkFacts;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Failures;
+import dev.vatline.kernel.vat.ImpliedEntries;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.ParkedTurns;
@@ -33,6 +31,7 @@ import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Every kind of row, for an operator. Those of vats and sessions are read here. */
 record VatFacts(
@@ -140,7 +139,9 @@ record VatFacts(
 
     @Override
     public List<byte[]> keys(Rows rows, byte[] from, byte[] to, int limit) {
-        return Space.of(from) == Space.ENTRIES ? ImpliedEntries.keys(rows, from, to, limit) : rows.keys(from, to, limit);
+        return Space.of(from) == Space.ENTRIES
+                ? ImpliedEntries.keys(rows, from, to, limit)
+                : rows.keys(from, to, limit);
     }
 
     @Override

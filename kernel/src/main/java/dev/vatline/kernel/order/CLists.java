@@ -37,8 +37,8 @@ public final class CLists {
     private long objects;
     private long settled;
 
-/** The unresolved promises that have no row, since a step stands for each. */
-private long implied;
+    /** The unresolved promises that have no row, since a step stands for each. */
+    private long implied;
 
     public CLists(Store store, Handles handles) {
         this.store = store;
@@ -51,7 +51,7 @@ private long implied;
         Sizes stored = storedSizes();
         objects = stored.objects;
         settled = stored.settled;
-implied = stored.unresolved + objects + settled - entries.size();
+        implied = stored.unresolved + objects + settled - entries.size();
     }
 
     public @Nullable Entry peek(long holder, long name) {
@@ -138,7 +138,9 @@ implied = stored.unresolved + objects + settled - entries.size();
         }
     }
 
-    public void countImplied(int change) { implied += change; }
+    public void countImplied(int change) {
+        implied += change;
+    }
 
     /** Gives a row to an entry that a step has stood for. */
     public void addImplied(long vat, Entry entry) {

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.Fence;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -8,6 +7,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Roster;
+import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,7 @@ public final class Entry {
     int tailCalls;
 
     /** Most entries are of objects, and never need one. */
-private @Nullable Roster<Waiter> waiters;
+    private @Nullable Roster<Waiter> waiters;
 
     Entry(Handle handle) {
         this.handle = handle;
@@ -144,8 +144,10 @@ private @Nullable Roster<Waiter> waiters;
     }
 
     public Roster<Waiter> waiters() {
-        if (waiters == null) { waiters = new Roster<>(); }
-return waiters;
+        if (waiters == null) {
+            waiters = new Roster<>();
+        }
+        return waiters;
     }
 
     /** Whether its holder can send on it and pass it. */

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.function.LongConsumer;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -13,6 +12,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
@@ -45,12 +45,15 @@ public final class Exports {
         homes.objectMade(vat);
     }
 
-    void addResolver(long resolver, long promise) { exports.add(resolver, 0, Export.ofResolver(promise)); }
+    void addResolver(long resolver, long promise) {
+        exports.add(resolver, 0, Export.ofResolver(promise));
+    }
 
     public @Nullable Export find(long name) {
         return Names.isHost(name) && homes.makerOf(name) == self
                 ? new Export(Names.systemVat(Names.maker(name)), Names.NONE)
-                : exports.peek(entered(name), 0); }
+                : exports.peek(entered(name), 0);
+    }
 
     /** Gives a resolver its row, if it has been implied. Returns the name. */
     private long entered(long name) {
@@ -88,7 +91,8 @@ public final class Exports {
         return export == null ? RowHistory.MENTIONING_OWNER : export.rows;
     }
 
-    public void hold(long name, long weight) { Export export = exports.edit(entered(name), 0);
+    public void hold(long name, long weight) {
+        Export export = exports.edit(entered(name), 0);
         if (export != null) {
             export.count += weight;
         }
@@ -105,7 +109,8 @@ public final class Exports {
      *
      * @return the promise that a resolver leaves undecided for ever, or {@link Names#NONE}
      */
-    public long release(long name, long weight) { Export export = exports.edit(entered(name), 0);
+    public long release(long name, long weight) {
+        Export export = exports.edit(entered(name), 0);
         if (export == null) {
             return Names.NONE;
         }

@@ -27,9 +27,9 @@ final class Place {
     }
 
     private static final int HAS_RARE_FIELDS = 1;
-private static final int IMPLIES_RESOLVER = 2;
+    private static final int IMPLIES_RESOLVER = 2;
 
-/** Whether only a forwarder knows of it. */
+    /** Whether only a forwarder knows of it. */
     final boolean isHidden;
 
     /** Of the call whose result it is. */
@@ -93,7 +93,9 @@ private static final int IMPLIES_RESOLVER = 2;
     }
 
     /** The only resolver that a promise's place can imply. */
-    static long resolverOf(long promise) { return Names.beside(promise, 1, Names.Kind.RESOLVER); }
+    static long resolverOf(long promise) {
+        return Names.beside(promise, 1, Names.Kind.RESOLVER);
+    }
 
     boolean isResolved() {
         return forwarder != null || value != null;
@@ -157,8 +159,9 @@ private static final int IMPLIES_RESOLVER = 2;
         place.convoy = in.count();
         place.halt = in.optional(Halt::read);
         int flags = in.below(2 * IMPLIES_RESOLVER);
-place.impliesResolver = (flags & IMPLIES_RESOLVER) != 0;
-if ((flags & HAS_RARE_FIELDS) != 0) { place.cancelledTicket = in.name();
+        place.impliesResolver = (flags & IMPLIES_RESOLVER) != 0;
+        if ((flags & HAS_RARE_FIELDS) != 0) {
+            place.cancelledTicket = in.name();
             place.tailCalls = in.count();
             place.forwarders = in.amount();
             place.losses = in.count();

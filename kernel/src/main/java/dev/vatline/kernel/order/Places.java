@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.Objects;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -21,6 +20,7 @@ import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class Places {
     private final Agenda agenda;
     private final Alarms alarms;
     private final Exports exports;
-private final Handles handles;
+    private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Adoption adoption;
@@ -47,7 +47,9 @@ private final Handles handles;
             Store store,
             Agenda agenda,
             Alarms alarms,
-            Exports exports, Handles handles, CLists clists,
+            Exports exports,
+            Handles handles,
+            CLists clists,
             Transit transit,
             Adoption adoption,
             Supplier<FailureList> failures,
@@ -56,7 +58,7 @@ private final Handles handles;
         this.agenda = agenda;
         this.alarms = alarms;
         this.exports = exports;
-this.handles = handles;
+        this.handles = handles;
         this.clists = clists;
         this.transit = transit;
         this.adoption = adoption;
@@ -242,7 +244,8 @@ this.handles = handles;
         if (place != null && (place.isResolved() || !place.isUnwanted())) {
             return false;
         }
-        remove(promise); return true;
+        remove(promise);
+        return true;
     }
 
     /** Turns a forwarder that is part of a cycle into a broken promise. */
@@ -260,7 +263,8 @@ this.handles = handles;
             return;
         }
         if (place.isUnwanted()) {
-            remove(promise); if (place.forwarder != null) {
+            remove(promise);
+            if (place.forwarder != null) {
                 handles.drop(place.forwarder);
             } else if (place.value instanceof Outcome.Failure) {
                 failures.get().dropUndoneCall(promise);

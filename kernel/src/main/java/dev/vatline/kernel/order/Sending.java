@@ -1,12 +1,11 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.frame.Copy;
-import java.util.Objects;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
+import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -25,6 +24,7 @@ import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a vat can do through its c-list: make promises, send calls, use resolvers, and answer the calls that it gets. */
@@ -279,7 +279,9 @@ public final class Sending {
         long position = relay.post(draft, new Reply(place, false, tailCalls, isSole ? watcher.sole() : watcher));
         if (position == Position.NONE) {
             refuse(vat, result, relay.refusal(draft));
-        } else if (result instanceof Result.Awaited awaited && awaited.needsEntry) { addResult(vat, new Handle(promise, self, Fence.NONE, 0)); } else if (place != Names.NONE) {
+        } else if (result instanceof Result.Awaited awaited && awaited.needsEntry) {
+            addResult(vat, new Handle(promise, self, Fence.NONE, 0));
+        } else if (place != Names.NONE) {
             addResult(vat, new Handle(promise, draft.through().home, Fence.of(position), 1)).attention =
                     Entry.Attention.OWED;
         }

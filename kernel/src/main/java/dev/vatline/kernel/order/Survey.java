@@ -134,7 +134,7 @@ public final class Survey extends Tally {
         links.read(id, rows);
         lastBatches.put(id, 0L);
         Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
-        
+
         Space.REDIRECTS.forEach(rows, (key, in) -> {
             int home = in.count();
             redirects.put(new Key(id, key.major()), home);
@@ -280,7 +280,8 @@ public final class Survey extends Tally {
         }
     }
 
-    @Override void count(long promise, Place place) {
+    @Override
+    void count(long promise, Place place) {
         super.count(promise, place);
         homes.put(promise, kernel);
         paths.place(kernel, promise, place);

@@ -43,7 +43,7 @@ public final class Alarms {
     }
 
     /** Enough for about a second of a busy kernel's timers, so that most are never read back. */
-private static final int NEAR_ALARMS = 2048;
+    private static final int NEAR_ALARMS = 2048;
 
     private static final Key END = new Key(Long.MAX_VALUE, 0);
 

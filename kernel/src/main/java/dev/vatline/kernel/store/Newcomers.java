@@ -29,7 +29,9 @@ final class Newcomers<V> {
         if (nowMillis - sinceMillis < PERIOD_MILLIS) {
             return List.of();
         }
-        List<Slot<V>> unused = earlier.stream().filter(slot -> slot.isUnproven && slot.value != null).toList();
+        List<Slot<V>> unused = earlier.stream()
+                .filter(slot -> slot.isUnproven && slot.value != null)
+                .toList();
         earlier = present;
         present = new ArrayList<>();
         sinceMillis = nowMillis;

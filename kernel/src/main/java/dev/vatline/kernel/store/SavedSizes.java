@@ -1,14 +1,12 @@
 package dev.vatline.kernel.store;
 
-import java.util.function.BiConsumer;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.SizeRows.Counts;
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
-import dev.vatline.base.Names;
 import dev.vatline.wire.Value;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +26,18 @@ public final class SavedSizes {
     /** A vat with fewer rows than this has each one read, because its sample would say too little. */
     private static final int ALWAYS_EXACT_ROWS = 64;
 
-
     final SizeRows counters;
 
-SavedSizes(Store store) { counters = new SizeRows(store); }
+    SavedSizes(Store store) {
+        counters = new SizeRows(store);
+    }
 
     /** Whether another flush should follow soon, even if nothing changes. */
-public boolean wantsFlush() { return counters.hasNotes(); }
+    public boolean wantsFlush() {
+        return counters.hasNotes();
+    }
 
-/** What a vat has saved. If that is an estimate, it is of its tables' rows and their bytes. */
+    /** What a vat has saved. If that is an estimate, it is of its tables' rows and their bytes. */
     public record Totals(
             long objects, long tableRows, long references, long continuations, long bytes, boolean isEstimate) {}
 
@@ -77,8 +78,6 @@ public boolean wantsFlush() { return counters.hasNotes(); }
         }
     }
 
-    
-
     /** Follows a write to one of the {@link #SPACES} whose major keys are vats. */
     public void tableRowChanged(Space space, long holder, int rows, long bytes) {
         if ((rows != 0 || bytes != 0) && isListed(holder)) {
@@ -87,7 +86,6 @@ public boolean wantsFlush() { return counters.hasNotes(); }
             counts.references += space == Space.ENTRIES ? rows : 0;
             counts.continuations += space == Space.CONTINUATIONS ? rows : 0;
             counts.bytes += bytes;
-            
         }
     }
 
@@ -95,7 +93,8 @@ public boolean wantsFlush() { return counters.hasNotes(); }
     public void objectRowChanged(long vat, byte[] key, @Nullable Value old, @Nullable Value row) {
         int rows = (row == null ? 0 : 1) - (old == null ? 0 : 1);
         long bytes = (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
-        if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) { Counts counts = counters.edit(vat);
+        if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) {
+            Counts counts = counters.edit(vat);
             if (!counts.isEstimate) {
                 counts.rows += rows;
                 counts.rowBytes += bytes;
@@ -104,7 +103,6 @@ public boolean wantsFlush() { return counters.hasNotes(); }
                 counts.sampledRows += rows;
                 counts.sampledBytes += bytes;
             }
-            
         }
     }
 
@@ -112,8 +110,6 @@ public boolean wantsFlush() { return counters.hasNotes(); }
         Counts counts = counters.peek(vat);
         return counts != null && counts.isEstimate;
     }
-
-    
 
     /** Whether a holder has counters. A place has none, and neither has the system vat. */
     public static boolean isListed(long holder) {

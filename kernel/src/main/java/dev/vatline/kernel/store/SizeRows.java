@@ -1,15 +1,15 @@
 package dev.vatline.kernel.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the counters of {@link SavedSizes}. Nearly every turn changes its vat's, so a batch that changes many vats writes them all
@@ -26,8 +26,8 @@ final class SizeRows {
         long sampledRows;
         long sampledBytes;
         boolean isEstimate;
-private boolean isChanged;
-private boolean isNewerThanRow;
+        private boolean isChanged;
+        private boolean isNewerThanRow;
 
         boolean isZero() {
             return (objects | references | continuations | rows | sampledRows) == 0;
@@ -63,16 +63,16 @@ private boolean isNewerThanRow;
     private static final int MOST_NOTED_BYTES = 1 << 19;
 
     /** So they are when no counter has changed for this many seals. */
-private static final int QUIET_SEALS = 4;
+    private static final int QUIET_SEALS = 4;
 
-private record Change(long vat, Counts counts) {}
+    private record Change(long vat, Counts counts) {}
 
     private final Store store;
     private final Table<Counts> table;
     private final Map<Long, Counts> newerThanRows = new LinkedHashMap<>();
     private final List<Change> changes = new ArrayList<>();
     private int notes;
-private int quietSeals;
+    private int quietSeals;
     private long notedBytes;
 
     SizeRows(Store store) {
@@ -98,9 +98,12 @@ private int quietSeals;
         return Objects.requireNonNullElse(newerThanRows.get(vat), Counts.read(row));
     }
 
-    boolean hasNotes() { return notes > 0; }
+    boolean hasNotes() {
+        return notes > 0;
+    }
 
-@Nullable Counts peek(long vat) {
+    @Nullable
+    Counts peek(long vat) {
         Counts counts = table.cached(vat, 0);
         counts = counts != null && counts.isNewerThanRow ? counts : newerThanRows.getOrDefault(vat, counts);
         return counts != null ? counts : table.peek(vat, 0);
@@ -126,7 +129,9 @@ private int quietSeals;
             return;
         }
         quietSeals = 0;
-        boolean isNoted = (hasNotes() || changes.size() >= LEAST_NOTED_VATS) && notes < MOST_NOTES && notedBytes < MOST_NOTED_BYTES
+        boolean isNoted = (hasNotes() || changes.size() >= LEAST_NOTED_VATS)
+                && notes < MOST_NOTES
+                && notedBytes < MOST_NOTED_BYTES
                 && newerThanRows.size() < MOST_NOTED_VATS;
         for (Change change : changes) {
             change.counts.isChanged = false;
@@ -137,9 +142,11 @@ private int quietSeals;
             }
         }
         if (isNoted) {
-            byte[] note = new Encoder(1024).list(changes, (it, out) -> it.counts.write(out.name(it.vat))).finish();
-notedBytes += note.length;
-store.rowsToChange().insert(noteKey(notes++), note);
+            byte[] note = new Encoder(1024)
+                    .list(changes, (it, out) -> it.counts.write(out.name(it.vat)))
+                    .finish();
+            notedBytes += note.length;
+            store.rowsToChange().insert(noteKey(notes++), note);
         } else {
             writeRows();
         }
@@ -155,7 +162,8 @@ store.rowsToChange().insert(noteKey(notes++), note);
                 table.put(vat, 0, counts);
             }
         });
-        newerThanRows.clear(); notedBytes = 0;
+        newerThanRows.clear();
+        notedBytes = 0;
         while (notes > 0) {
             store.rowsToChange().delete(noteKey(--notes));
         }

@@ -31,11 +31,11 @@ final class Slots<V> {
 
         int sizeBytes;
         List<Blobs.Blob> blobs = List.of();
-        
+
         /** Whether nothing has used it since the batch that added it. */
         boolean isUnproven;
 
-private boolean wasUsed = true;
+        private boolean wasUsed = true;
         private @Nullable Slot<V> next;
 
         Slot(long major, long minor) {
@@ -60,7 +60,8 @@ private boolean wasUsed = true;
             slot = slot.next;
         }
         if (slot != null) {
-            slot.wasUsed = true; slot.isUnproven = false;
+            slot.wasUsed = true;
+            slot.isUnproven = false;
         }
         return slot;
     }

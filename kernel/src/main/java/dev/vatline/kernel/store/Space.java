@@ -151,7 +151,6 @@ public enum Space {
     /** (index, 0): the saved sizes of the vats that one batch changed. See {@link SizeRows}. */
     SIZE_NOTES(73);
 
-
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;
 

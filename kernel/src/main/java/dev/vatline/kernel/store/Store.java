@@ -1,8 +1,5 @@
 package dev.vatline.kernel.store;
 
-import java.util.Objects;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
@@ -17,6 +14,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -269,7 +267,10 @@ public final class Store {
         copiedBytes = 0;
     }
 
-    private void flush(Table<?> table) { table.flush(cachedRows); sizes[table.space().code()] = table.size(); }
+    private void flush(Table<?> table) {
+        table.flush(cachedRows);
+        sizes[table.space().code()] = table.size();
+    }
 
     void noteUsed(Table<?> table) {
         usedTables.add(table);

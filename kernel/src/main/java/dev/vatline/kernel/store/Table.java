@@ -33,7 +33,7 @@ public final class Table<V> {
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
-private final Newcomers<V> newcomers = new Newcomers<>();
+    private final Newcomers<V> newcomers = new Newcomers<>();
 
     /** A row that came and went leaves a null, so that flushing need not fetch it from memory again. */
     private final List<@Nullable Slot<V>> dirty = new ArrayList<>();
@@ -49,8 +49,8 @@ private final Newcomers<V> newcomers = new Newcomers<>();
     private long cachedSize;
     private long cachedBytes;
 
-/** Whether the store knows that it needs a flush. */
-private boolean isListed;
+    /** Whether the store knows that it needs a flush. */
+    private boolean isListed;
 
     /** How often a key has been searched for. */
     long lookups;
@@ -172,7 +172,9 @@ private boolean isListed;
             Objects.requireNonNull(remove(major, minor));
         } else {
             store.rowsToChange().delete(Key.toBytes(space, major, minor));
-            noteNotEvicted(major, minor); size--; enlist();
+            noteNotEvicted(major, minor);
+            size--;
+            enlist();
         }
     }
 
@@ -239,8 +241,6 @@ private boolean isListed;
         }
         cache.trim();
     }
-
-    
 
     private void noteEvicted(Slot<V> slot, int cachedRows) {
         if (evictedKeys == null && cachedSize == size) {
@@ -316,7 +316,8 @@ private boolean isListed;
         slot.isStored = true;
         slot.usualForm = formOf(value);
         noteStored(slot, bytes.length, store.blobs.takeMentions());
-        store.noteLoaded(memoryBytes(slot)); enlist();
+        store.noteLoaded(memoryBytes(slot));
+        enlist();
         cachedSize++;
 
         return slot;
@@ -331,7 +332,11 @@ private boolean isListed;
     private void markDirty(Slot<V> slot) {
         if (slot.dirtyIndex == Slot.CLEAN) {
             slot.dirtyIndex = dirty.size();
-            dirty.add(slot); store.noteChange(); enlist(); } }
+            dirty.add(slot);
+            store.noteChange();
+            enlist();
+        }
+    }
 
     private void enlist() {
         if (!isListed) {

@@ -21,7 +21,7 @@ public final class Envelope {
     private final long flow;
     private @Nullable Frame frame;
     private long roughCost;
-private boolean isStranded;
+    private boolean isStranded;
 
     Envelope(int receiver, long position, long[] after, long flow) {
         this.flow = flow;
@@ -68,7 +68,7 @@ private boolean isStranded;
     /** Puts the frame in, and returns its position. */
     public long fill(Frame contents) {
         frame = contents;
-roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
+        roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
         return position;
     }
 

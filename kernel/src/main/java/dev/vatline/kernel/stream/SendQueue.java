@@ -1,8 +1,8 @@
 package dev.vatline.kernel.stream;
 
-import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.flow.FairQueue;
 import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.flow.Window;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -132,7 +132,10 @@ final class SendQueue {
             long flow = envelopes.get(i).flow();
             runCost += envelopes.get(i).roughCost();
             if (i + 1 == envelopes.size() || envelopes.get(i + 1).flow() != flow) {
-                long counted = Window.sampleOf(runCost, lightCost / SAMPLES_WHILE_LIGHT, envelopes.get(i).position());
+                long counted = Window.sampleOf(
+                        runCost,
+                        lightCost / SAMPLES_WHILE_LIGHT,
+                        envelopes.get(i).position());
                 if (counted > 0) {
                     addedByFlow.merge(flow, counted, Long::sum);
                 }

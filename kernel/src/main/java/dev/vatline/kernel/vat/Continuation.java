@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.Entry;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -11,6 +10,7 @@ import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.order.Entry;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
@@ -122,7 +122,8 @@ public final class Continuation {
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
         int flags = in.below(2 * HAS_MOVED);
-        Continuation continuation = new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
+        Continuation continuation =
+                new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
         continuation.hasMoved = (flags & HAS_MOVED) != 0;
         continuation.missing = in.number();

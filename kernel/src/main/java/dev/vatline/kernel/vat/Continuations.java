@@ -120,7 +120,8 @@ public final class Continuations {
                 }
             }
         } else {
-            clists.mention(vat, continuation.message.references()); clists.mention(vat, continuation.promises);
+            clists.mention(vat, continuation.message.references());
+            clists.mention(vat, continuation.promises);
         }
         setAlarm(vat, id, continuation);
     }
@@ -134,7 +135,8 @@ public final class Continuations {
         }
     }
 
-    @Nullable public Continuation peek(long vat, long id) {
+    @Nullable
+    public Continuation peek(long vat, long id) {
         return continuations.peek(vat, id);
     }
 
@@ -260,8 +262,11 @@ public final class Continuations {
         if (continuation == null) {
             return null;
         }
-        if (continuation.impliesEntry) { clists.addImplied(vat, continuation.impliedEntry()); }
-for (long promise : continuation.promises) { Entry entry = clists.edit(vat, promise);
+        if (continuation.impliesEntry) {
+            clists.addImplied(vat, continuation.impliedEntry());
+        }
+        for (long promise : continuation.promises) {
+            Entry entry = clists.edit(vat, promise);
             if (entry != null) {
                 waiters.remove(entry.waiters(), id);
             }
@@ -286,9 +291,11 @@ for (long promise : continuation.promises) { Entry entry = clists.edit(vat, prom
         return continuations.minors(vat, 0, limit);
     }
 
-    private static int impliedBy(@Nullable Continuation step) { return step != null && step.impliesEntry ? 1 : 0; }
+    private static int impliedBy(@Nullable Continuation step) {
+        return step != null && step.impliesEntry ? 1 : 0;
+    }
 
-private static Map<Long, Integer> count(long[] names) {
+    private static Map<Long, Integer> count(long[] names) {
         Map<Long, Integer> times = new HashMap<>();
         for (long name : names) {
             times.merge(name, 1, Integer::sum);

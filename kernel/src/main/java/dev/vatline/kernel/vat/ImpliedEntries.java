@@ -1,15 +1,15 @@
 package dev.vatline.kernel.vat;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.NavigableSet;
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.UnreadBlob;
 import java.util.Arrays;
 import java.util.List;
-import dev.vatline.kernel.store.UnreadBlob;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Key;
-import dev.vatline.base.Rows;
-import dev.vatline.base.Names;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call whose result is only awaited, by one step, has one row in its caller's vat: that step's. Nothing can use the result's
@@ -31,8 +31,12 @@ public final class ImpliedEntries {
         end[0] = Space.CONTINUATIONS.code();
         NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         keys.addAll(rows.keys(from, to, limit));
-        for (byte[] step : rows.keys(Key.toBytes(Space.CONTINUATIONS, first.major(), stepOf(first.minor())), end, limit + 1)) {
-            keys.add(Key.toBytes(Space.ENTRIES, Key.of(step).major(), Names.beside(Key.of(step).minor(), 0, Names.Kind.PROMISE)));
+        for (byte[] step :
+                rows.keys(Key.toBytes(Space.CONTINUATIONS, first.major(), stepOf(first.minor())), end, limit + 1)) {
+            keys.add(Key.toBytes(
+                    Space.ENTRIES,
+                    Key.of(step).major(),
+                    Names.beside(Key.of(step).minor(), 0, Names.Kind.PROMISE)));
         }
         return keys.subSet(from, to).stream().limit(limit).toList();
     }

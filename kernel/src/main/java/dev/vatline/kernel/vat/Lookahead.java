@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
-import org.jspecify.annotations.Nullable;
-import dev.vatline.wire.Value;
-import dev.vatline.kernel.order.Mail;
-import dev.vatline.kernel.order.Exports;
-import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.wire.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings what the next turns will need into the processor's cache. Under load each turn would wait for memory ten times or

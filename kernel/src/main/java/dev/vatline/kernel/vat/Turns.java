@@ -264,9 +264,9 @@ public final class Turns {
         private Runnable whenSaved = () -> {};
         private long pardonedMillis;
         private long stepId = Names.NONE;
-private long lastAwaited = Names.NONE;
-private boolean isHandingOut;
-private boolean hasReadTime;
+        private long lastAwaited = Names.NONE;
+        private boolean isHandingOut;
+        private boolean hasReadTime;
         private HandOuts.@Nullable Plan standIns;
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
@@ -527,7 +527,10 @@ private boolean hasReadTime;
 
         @Override
         public long freshStep(long[] promises, long deadlineMillis) {
-            boolean isForOneResult = promises.length == 1 && deadlineMillis == Act.Await.NEVER && Names.isPromise(promises[0]) && isFresh(promises[0]);
+            boolean isForOneResult = promises.length == 1
+                    && deadlineMillis == Act.Await.NEVER
+                    && Names.isPromise(promises[0])
+                    && isFresh(promises[0]);
             if (!isForOneResult || promises[0] <= lastAwaited) {
                 return fresh(Names.Kind.RECORD);
             }
@@ -535,7 +538,8 @@ private boolean hasReadTime;
             return ImpliedEntries.stepOf(lastAwaited);
         }
 
-        @Override public long idPrefix() {
+        @Override
+        public long idPrefix() {
             return idPrefix;
         }
 

@@ -19,8 +19,8 @@ final class Uses {
         boolean isAwaited;
         boolean isReturned;
 
-/** Whether only one step awaits it, which {@linkplain #mayImplyEntry may stand for its entry}. */
-boolean isImplied;
+        /** Whether only one step awaits it, which {@linkplain #mayImplyEntry may stand for its entry}. */
+        boolean isImplied;
 
         /** Whether it is stored or passed, or could be used again before it has settled. */
         boolean escapes;
@@ -46,7 +46,10 @@ boolean isImplied;
     }
 
     static boolean mayImplyEntry(Act.Await await) {
-        return await.promises().length == 1 && await.needed() == 1 && Names.isPromise(await.promises()[0]) && await.id() == ImpliedEntries.stepOf(await.promises()[0]);
+        return await.promises().length == 1
+                && await.needed() == 1
+                && Names.isPromise(await.promises()[0])
+                && await.id() == ImpliedEntries.stepOf(await.promises()[0]);
     }
 
     Use of(long result) {
@@ -119,7 +122,7 @@ boolean isImplied;
             Use use = find(name);
             if (use != null) {
                 use.isImplied = !use.isAwaited && mayImplyEntry(await);
-use.isAwaited = true;
+                use.isAwaited = true;
             }
         }
         for (long name : await.message().references()) {

@@ -49,12 +49,13 @@ public final class Vat {
         this.isSession = isSession;
     }
 
-    /** Starts its queues again if both are empty. So a vat that keeps up with its mail has the same row after every batch. */
+    /** Starts its queues again if both are empty. So a vat that keeps up with its mail has the same row after every batch. Nothing may keep an index of either past this. */
     void rest() {
         if (inbox.isEmpty() && notices.isEmpty()) {
             inbox.restartAt(FIRST_MAIL);
             notices.restartAt(0);
             noticesFirst = 0;
+            timeCover = null;
         }
     }
 

@@ -46,7 +46,9 @@ public final class VatTally {
             tally.mention(key.major(), Names.NONE, continuation.message.references());
             tally.mention(key.major(), Names.NONE, continuation.promises);
             tally.carry(continuation.rest());
-if (continuation.impliesEntry) { tally.count(new Key(key.major(), continuation.promises[0]), continuation.impliedEntry()); }
+            if (continuation.impliesEntry) {
+                tally.count(new Key(key.major(), continuation.promises[0]), continuation.impliedEntry());
+            }
             if (continuation.isCall) {
                 tally.keptCall(key.major(), key.minor());
             }
@@ -85,7 +87,8 @@ if (continuation.impliesEntry) { tally.count(new Key(key.major(), continuation.p
         Space.ENTRIES.forEach(rows, (key, _) -> count.accept(key.major(), 1));
         Space.CONTINUATIONS.forEach(rows, (key, _) -> count.accept(key.major(), 2));
         Space.OBJECT_ROWS.forEach(rows, (key, _) -> count.accept(tally.vatOf(key.major(), key.major()), 3));
-        SavedSizes.forEach(rows, (vat, sizes) -> { long[] found = excess.computeIfAbsent(vat, _ -> new long[4]);
+        SavedSizes.forEach(rows, (vat, sizes) -> {
+            long[] found = excess.computeIfAbsent(vat, _ -> new long[4]);
             found[0] -= sizes.objects();
             found[1] -= sizes.references();
             found[2] -= sizes.continuations();

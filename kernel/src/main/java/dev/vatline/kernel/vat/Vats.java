@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import java.util.function.ObjLongConsumer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
@@ -17,6 +16,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,9 @@ public final class Vats implements Mailboxes {
     final Queues<Call> pacedCalls;
 
     /** Hears of mail for a vat that was idle. */
-public ObjLongConsumer<Mail> firstMail = (_, _) -> {};
+    public ObjLongConsumer<Mail> firstMail = (_, _) -> {};
 
-private final Store store;
+    private final Store store;
     private final Agenda agenda;
     private final Table<Vat> vats;
     private final Table<Mail> allMail;
@@ -212,7 +212,9 @@ private final Store store;
     long post(Vat vat, Mail mail) {
         inboxes.push(vat.id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
-        if (!vat.isScheduled) { firstMail.accept(mail, vat.id); } else if (allMail.size() > Window.LEAST_BUSY_MAIL) {
+        if (!vat.isScheduled) {
+            firstMail.accept(mail, vat.id);
+        } else if (allMail.size() > Window.LEAST_BUSY_MAIL) {
             runnableMail.notePosted(vat.id);
         }
         wake(vat);

@@ -60,7 +60,8 @@ public final class Play {
     }
 
     public void await(long promise, Value message) {
-        long id = delivery.freshStep(new long[] {promise}, Act.Await.NEVER); act(new Act.Await(id, self(), message, new long[] {promise}, 1, Act.Await.NEVER));
+        long id = delivery.freshStep(new long[] {promise}, Act.Await.NEVER);
+        act(new Act.Await(id, self(), message, new long[] {promise}, 1, Act.Await.NEVER));
     }
 
     /** Says that this step's result is the promise of a resolver. */

@@ -112,7 +112,8 @@ final class VatTurn extends ActingVoice {
 
         @Override
         public long await(Result.Data message, List<Ref> promises, int needed, long deadlineMillis) {
-            long id = delivery.freshStep(Wording.names(promises), deadlineMillis); acts.add(new Act.Await(
+            long id = delivery.freshStep(Wording.names(promises), deadlineMillis);
+            acts.add(new Act.Await(
                     id, Wording.name(self), Wording.value(message), Wording.names(promises), needed, deadlineMillis));
             return id;
         }

@@ -1,7 +1,5 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.Pressure;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +7,13 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.rig.MemoryRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -216,14 +216,19 @@ class StoreTest {
                 SavedSizes.forEach(rows, (vat, totals) -> counted.put(vat, totals.objects()));
                 assertThat(counted).isEqualTo(objects);
                 counted.clear();
-                Space.SAVED_SIZES.forEach(rows, (key, in) -> counted.put(key.major(), store.savedSizes.describe(key.major(), in).objects()));
+                Space.SAVED_SIZES.forEach(
+                        rows,
+                        (key, in) -> counted.put(
+                                key.major(),
+                                store.savedSizes.describe(key.major(), in).objects()));
                 assertThat(counted).isEqualTo(objects);
             }
         }
         assertThat(rows.writes()).as("ten objects, the header and a note").isLessThan(14L * batches);
     }
 
-    @Test void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
+    @Test
+    void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
         open(100_000);
         IntStream.range(0, 20_000).forEach(row -> table.add(row % 7, row, new long[] {row}));
         store.flush();

@@ -1,7 +1,5 @@
 package dev.vatline.node.migration;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +30,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -130,8 +130,8 @@ class MigrationsTest {
         finish(new GroupMigrator(kernel, List.of(new ListedTableSizes(), new CountedSizes(), new CountedSizes())));
 
         Map<Long, SavedSizes.Totals> sizes = new HashMap<>();
-SavedSizes.forEach(rows, sizes::put);
-SavedSizes.Totals totals = sizes.get(VAT);
+        SavedSizes.forEach(rows, sizes::put);
+        SavedSizes.Totals totals = sizes.get(VAT);
         assertThat(totals)
                 .isEqualTo(new SavedSizes.Totals(
                         0, 3_000, 0, 0, 3_000L * mentionOf(OTHER).sizeBytes(), false));

@@ -131,7 +131,8 @@ final class TurnServices extends CurrentTurn {
     public <S> Timer whenCut(Durable<S> owner, Remote reference, Consumer<S> naming) {
         long name = mention(reference);
         long fresh = scope.delivery().fresh(Names.Kind.RECORD);
-return cancellable(step(owner, fresh, (id, object, message) -> new Act.AwaitCut(id, object, message, name)), naming);
+        return cancellable(
+                step(owner, fresh, (id, object, message) -> new Act.AwaitCut(id, object, message, name)), naming);
     }
 
     @Override
@@ -164,7 +165,10 @@ return cancellable(step(owner, fresh, (id, object, message) -> new Act.AwaitCut(
         int stillNeeded = Math.max(0, needed - (names.length - named));
         long[] awaited = Arrays.copyOf(names, named);
         long deadlineMillis = millis(deadline);
-        return step(owner, scope.delivery().freshStep(awaited, deadlineMillis), (id, object, message) -> new Act.Await(id, object, message, awaited, stillNeeded, deadlineMillis));
+        return step(
+                owner,
+                scope.delivery().freshStep(awaited, deadlineMillis),
+                (id, object, message) -> new Act.Await(id, object, message, awaited, stillNeeded, deadlineMillis));
     }
 
     private Step step(Durable<?> owner, long id, Step.Wait wait) {

@@ -27,9 +27,7 @@ final class ByteCounts {
         });
         Map<Long, Long> saved = savedBytes(rows);
         SavedSizes.forEach(rows, (vat, totals) -> {
-            if (!totals.isEstimate()
-                    && all(rows, Space.BLOB_COUNTS).isEmpty()
-                    && totals.bytes() != saved.get(vat)) {
+            if (!totals.isEstimate() && all(rows, Space.BLOB_COUNTS).isEmpty() && totals.bytes() != saved.get(vat)) {
                 wrong.add(Names.show(vat) + " has " + saved.get(vat) + " bytes, and counts " + totals);
             }
         });
