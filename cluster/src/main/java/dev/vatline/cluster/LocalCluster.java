@@ -289,6 +289,11 @@ public final class LocalCluster implements AutoCloseable {
         require(limit, inspector().await(limit, Inspector::troubles, () -> nodes.forEach(LocalNode::requireRunning)));
     }
 
+    /** Waits until a node does its part again, however the others are, or throws and says why it does not. */
+    public void awaitRejoined(LocalNode node, Duration limit) {
+        require(limit, inspector().await(limit, health -> health.problemsOf(node.name()), node::requireRunning));
+    }
+
     /** What the nodes report now. Throws if none answers. */
     public Health health() {
         return inspector().health();

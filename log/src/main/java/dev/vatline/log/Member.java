@@ -1,5 +1,7 @@
 package dev.vatline.log;
 
+import dev.vatline.log.store.ReadOnlyRows;
+import dev.vatline.base.Rows;
 import dev.vatline.log.feed.FollowerFeed;
 import dev.vatline.log.feed.SnapshotReceiver;
 import dev.vatline.log.file.DiskScope;
@@ -124,6 +126,10 @@ final class Member {
 
     int leader() {
         return raft.leader();
+    }
+
+    Rows rows() {
+        return new ReadOnlyRows(store);
     }
 
     Pledge pledge() {
@@ -457,6 +463,6 @@ final class Member {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
         long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
         return new Readiness(
-                canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis, answers);
+                canLead, context.wishes().fitness(), context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis, answers);
     }
 }

@@ -1,5 +1,7 @@
 package dev.vatline.log;
 
+import dev.vatline.base.Rows;
+import java.util.function.Consumer;
 import dev.vatline.log.Phase.Busy;
 import dev.vatline.log.Phase.Closed;
 import dev.vatline.log.Phase.Serving;
@@ -127,6 +129,13 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void peek(Consumer<Rows> reader) {
+        if (phase instanceof Serving(Member member)) {
+            scope.run(() -> reader.accept(member.rows()));
+        }
+    }
+
+    @Override
     public DesiredMembers wishes() {
         return context.wishes();
     }
@@ -145,7 +154,8 @@ final class OpenReplica implements Replica {
     public void handOver(Runnable then) {
         context.wishes().retire();
         long deadlineNanos = loop.steadyNanos() + HAND_OVER_NANOS;
-        loop.execute(() -> awaitHandOver(deadlineNanos, then));
+        boolean wasLeading = leader() == context.self();
+        loop.execute(wasLeading ? () -> awaitHandOver(deadlineNanos, then) : then);
     }
 
     @Override
@@ -215,7 +225,7 @@ final class OpenReplica implements Replica {
     }
 
     private void awaitHandOver(long deadlineNanos, Runnable then) {
-        if (phase instanceof Serving(Member member) && loop.steadyNanos() - deadlineNanos < 0 && member.steer()) {
+        if (phase instanceof Serving(Member member) && loop.steadyNanos() - deadlineNanos < 0 && (member.steer() || member.leader() == NOBODY)) {
             loop.schedule(Timing.TICK_NANOS / 10, () -> awaitHandOver(deadlineNanos, then));
         } else {
             then.run();

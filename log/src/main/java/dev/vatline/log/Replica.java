@@ -1,5 +1,7 @@
 package dev.vatline.log;
 
+import dev.vatline.base.Rows;
+import java.util.function.Consumer;
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
@@ -112,6 +114,9 @@ public interface Replica {
 
     ReplicaStatus status();
 
+    /** Shows a reader the rows that it has now, which may be behind or uncommitted. It does nothing until it is past the gate. */
+    void peek(Consumer<Rows> reader);
+
     /** What its node asks of it. It acts on a change at its next tick. */
     DesiredMembers wishes();
 
@@ -122,8 +127,8 @@ public interface Replica {
     void setMayFound(boolean mayFound);
 
     /**
-     * Prepares to stop: hands leadership to the follower that is furthest ahead, and seeks it no more. Runs {@code
-     * then} once it does not lead, or at once if nobody can take over, or after a second.
+     * Prepares to stop: hands leadership to the fittest follower, and seeks it no more. Runs {@code
+     * then} once another leads, or at once if nobody can take over, or after a second.
      */
     void handOver(Runnable then);
 

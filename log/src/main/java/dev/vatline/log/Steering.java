@@ -44,6 +44,10 @@ final class Steering {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final Comparator<FollowerProgress> FITTEST_FIRST = Comparator.comparing(
+                    (FollowerProgress voter) -> voter.readiness().fitness())
+            .thenComparingLong(voter -> -voter.syncedIndex());
+
     private final int self;
     private final DesiredMembers desired;
     private final DiskScope scope;
@@ -92,7 +96,7 @@ final class Steering {
         probeBeforeAbsence(members);
         Optional<FollowerProgress> absentee = absentee(members);
         if (desired.isRetiring() || isDiskStalled()) {
-            handOver(possibleLeaders().max(Comparator.comparingLong(FollowerProgress::syncedIndex)));
+            handOver(possibleLeaders().min(FITTEST_FIRST));
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
         } else if (isMapCurrent()) {
@@ -102,6 +106,7 @@ final class Steering {
                 handOver(possibleLeaders()
                         .filter(voter -> voter.member() == desired.preferredLeader())
                         .filter(voter -> voter.steadyTicks() >= STEADY_TICKS)
+                        .filter(voter -> !voter.readiness().fitness().isUnfitBeside(desired.fitness()))
                         .findAny());
             }
         }
@@ -113,7 +118,7 @@ final class Steering {
             return;
         }
         long lastIndex = writer.log().lastIndex();
-        boolean isSettled = isDiskStalled() || writer.commitIndex() == lastIndex;
+        boolean isSettled = isDiskStalled() || leading.releasedIndex() == lastIndex;
         if (!hasAskedSuccessor && successor.syncedIndex() == lastIndex && isSettled) {
             leader.handOverTo(successor.member());
             hasAskedSuccessor = true;

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -257,15 +258,18 @@ public final class Node implements Acceptor {
                 .toList();
     }
 
+    /** Hands over what this node leads, and seeks no lead again. It goes on following, and serves what nobody can take. */
+    public void handOver(Runnable then) {
+        shards.<Boolean>ask((shard, done) -> shard.replicas.handOver(() -> done.accept(true)), _ -> then.run());
+    }
+
     /** Hands over what this node leads, closes its connections and files, and then runs {@code then}. */
     public void stop(Runnable then) {
         firstLoop.execute(map::stop);
         control.stop();
         load.stop();
         firstLoop.execute(clocks::stop);
-        shards.<Boolean>ask(
-                (shard, done) -> shard.replicas.handOver(() -> done.accept(true)),
-                _ -> shards.<Boolean>ask((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
+        handOver(() -> shards.<Boolean>ask((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
     }
 
     /** Tells {@code otherwise} why, now or later, if the map has this node in another region. */
@@ -384,6 +388,11 @@ public final class Node implements Acceptor {
         @Override
         public Settings settings() {
             return tuning.kernel();
+        }
+
+        @Override
+        public Warmer warmer() {
+            return opener.warmer();
         }
 
         @Override

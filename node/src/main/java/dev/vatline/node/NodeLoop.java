@@ -221,8 +221,8 @@ final class NodeLoop implements PeerRouter.Listener {
 
     void stop(Runnable then) {
         isStopped = true;
-        replicas.close(then);
         clients.stop();
+        replicas.close(then);
         peers.channels().stop();
     }
 

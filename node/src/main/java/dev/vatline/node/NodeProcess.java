@@ -149,13 +149,14 @@ public final class NodeProcess implements AutoCloseable {
         return node;
     }
 
-    /** Hands over what it leads, and closes its files. Nothing depends on this: a node may just as well be killed. */
+    /** Hands over what it leads, answers its waiting web requests, and closes its files. Nothing depends on this: a node may just as well be killed. */
     @Override
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
             LOG.info("Stopping");
             if (web != null) {
+                node.handOver(() -> {});
                 web.close();
             }
             stopNode();

@@ -32,6 +32,7 @@ public final class WebPort implements AutoCloseable {
         /** Takes a socket that is not registered with a loop. */
         void accept(Channel socket);
 
+        /** Blocks for a few seconds at most, while the requests that have come get their answers. */
         void close();
     }
 

@@ -67,6 +67,10 @@ public final class VatRuntime {
         return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
     }
 
+    public ProgramCache cache() {
+        return cache;
+    }
+
     public Culprits culprits() {
         return culprits;
     }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Node;
 import dev.vatline.node.NodeEnvironment;
@@ -107,7 +108,7 @@ final class NodeStarter {
                 new Culprits(),
                 new Random(seed));
         logs.add(runtime.log());
-        return new KernelOpener(runtime.log(), runtime.culprits(), (id, rows, settings) -> {
+        return new KernelOpener(runtime.log(), runtime.culprits(), new Warmer(runtime.cache(), () -> {}), (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(settings));
             Programs timed = programs.runningWith(delivery -> {

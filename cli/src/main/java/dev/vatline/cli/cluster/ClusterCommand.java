@@ -1,5 +1,7 @@
 package dev.vatline.cli.cluster;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
@@ -99,20 +101,25 @@ public final class ClusterCommand {
     @Command(
             name = "restart",
             aliases = "start",
-            description = "Start nodes again. Any that are running take turns to stop first.")
+            description = "Start nodes again. Any that are running take turns, each once the last has rejoined.")
     void restart(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
             throws IOException {
         ClusterLock.change(cluster -> {
             List<LocalNode> named = named(cluster, names);
             List<LocalNode> stopped =
                     named.stream().filter(node -> !node.isRunning()).toList();
+            List<LocalNode> running = named.stream().filter(node -> !stopped.contains(node)).toList();
             cluster.start(stopped, System.err::println);
             stopped.forEach(ClusterCommand::awaitStart);
-            named.stream().filter(node -> !stopped.contains(node)).forEach(node -> {
+            List<LocalNode> started = new ArrayList<>(stopped);
+            for (LocalNode node : running) {
+                started.forEach(earlier -> cluster.awaitRejoined(earlier, Duration.ofMinutes(1)));
+                started.clear();
+                started.add(node);
                 node.stop();
                 node.start();
                 awaitStart(node);
-            });
+            }
         });
     }
 

@@ -130,6 +130,7 @@ final class MadeUpCluster {
                 census == null ? Role.FOLLOWER : Role.LEADER,
                 census != null,
                 true,
+                false,
                 1,
                 "",
                 List.of(),

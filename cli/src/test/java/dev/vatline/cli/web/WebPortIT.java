@@ -125,6 +125,30 @@ class WebPortIT {
     }
 
     @Test
+    void aNodeThatIsToldToStopHandsOverAndAnswersWhatWaits() {
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            cluster.awaitHealthy(Duration.ofSeconds(60));
+            int kernel = client.await(client.list("play-2", "", 1)).getFirst().kernel();
+            long places = cluster.health().lead(kernel).report().census().places();
+            var waiting = post(node(0), null, "{\"vat\": \"play-2\", \"method\": \"held\"}");
+            while (cluster.health().lead(kernel).report().census().places() <= places) {
+                assertThat(waiting).isNotDone();
+            }
+
+            var stopped = CompletableFuture.runAsync(node(0)::stop);
+            while (cluster.leaderOf(0).equals(node(0))) {
+                assertThat(waiting).isNotDone();
+            }
+            client.lookup("play-2", Playground.class).settle("at last");
+            assertThat(waiting.join()).isEqualTo("200 {\"result\":\"at last\"}");
+            stopped.join();
+        } finally {
+            node(0).start();
+            cluster.awaitHealthy(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
     void failuresAndMistakesAreNamed() {
         Map<String, String> answers = Map.of(
                 "{'vat': 'play-0', 'method': 'refuse', 'arguments': ['no']}",

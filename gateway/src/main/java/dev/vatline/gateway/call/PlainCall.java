@@ -1,5 +1,6 @@
 package dev.vatline.gateway.call;
 
+import dev.vatline.values.NamesOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;

@@ -1,5 +1,6 @@
 package dev.vatline.gateway.capnweb;
 
+import dev.vatline.gateway.web.Answering;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /** A conversation on a WebSocket, one message to a frame. It has a client session to itself. */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the socket.
-final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> implements Transport {
+final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> implements Transport, Answering {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int PING_SECONDS = 20;
     private static final int SILENT_SECONDS = 60;
@@ -203,6 +204,11 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
             }
         });
         finish();
+    }
+
+    @Override
+    public boolean owesAnswer() {
+        return !isOver && (!unread.isEmpty() || !conversation().isAnswered() || willFlush);
     }
 
     private void keep(byte[] message) {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * kept while a request is being answered. Every wait for the other side has a deadline.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the socket.
-final class Exchanges extends ChannelInboundHandlerAdapter {
+final class Exchanges extends ChannelInboundHandlerAdapter implements Answering {
     private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
     private static final long STRANGER_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long ADMITTED_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -106,6 +106,11 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         LOG.debug("Closing {}", socket, failure);
         socket.close();
+    }
+
+    @Override
+    public boolean owesAnswer() {
+        return stage != Simple.IDLE && stage != Simple.ENDING;
     }
 
     private void drain() {
@@ -225,7 +230,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
         switch (reply) {
             case HttpReply.Upgrade upgrade -> HttpReplies.upgrade(socket, head, upgrade, this, meter);
             case HttpReply.Content content -> {
-                boolean keepsAlive = HttpUtil.isKeepAlive(head);
+                boolean keepsAlive = HttpUtil.isKeepAlive(head) && !lobby.isFinishing();
                 awaitPeer();
                 HttpReplies.send(socket, HttpReplies.response(content, isShared, keepsAlive), this::awaitPeer)
                         .addListener(written -> {

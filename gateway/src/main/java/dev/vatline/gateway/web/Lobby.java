@@ -1,5 +1,9 @@
 package dev.vatline.gateway.web;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
@@ -20,6 +24,7 @@ final class Lobby {
     private static final int MOST_STRANGERS = 1024;
     private static final int LINE_BYTES = 4 << 10;
     private static final int HEADER_BYTES = 16 << 10;
+    private static final long FINISH_POLL_NANOS = 10_000_000;
 
     final Node node;
     final WebRoutes routes;
@@ -29,8 +34,9 @@ final class Lobby {
     private final int mostStrangers;
     private final int mostAdmitted;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private final Set<Channel> admitted = new HashSet<>();
     private final Inflow inflow;
-    private int admitted;
+    private boolean isFinishing;
 
     Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
@@ -65,17 +71,41 @@ final class Lobby {
     /** False if there is no room. */
     boolean admit(Channel socket) {
         if (strangers.contains(socket)) {
-            if (admitted == mostAdmitted) {
+            if (admitted.size() == mostAdmitted) {
                 return false;
             }
             strangers.remove(socket);
-            admitted++;
-            var _ = socket.closeFuture().addListener(_ -> admitted--);
+            admitted.add(socket);
+            var _ = socket.closeFuture().addListener(_ -> admitted.remove(socket));
         }
         return true;
     }
 
     boolean isStranger(Channel socket) {
         return strangers.contains(socket);
+    }
+
+    /** Completes once no answer is owed. From now on each answer ends its connection, so that callers go to another node. */
+    CompletableFuture<Void> finish() {
+        var finished = new CompletableFuture<Void>();
+        loop.execute(() -> finish(finished));
+        return finished;
+    }
+
+    boolean isFinishing() {
+        return isFinishing;
+    }
+
+    private void finish(CompletableFuture<Void> finished) {
+        isFinishing = true;
+        if (Stream.concat(strangers.stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
+            loop.schedule(FINISH_POLL_NANOS, () -> finish(finished));
+        } else {
+            finished.complete(null);
+        }
+    }
+
+    private static boolean isOwedAnswer(Channel socket) {
+        return socket.pipeline().last() instanceof Answering handler && handler.owesAnswer();
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.gateway.web;
 
+import java.util.concurrent.TimeUnit;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
 import io.netty.channel.Channel;
@@ -13,6 +14,8 @@ import org.slf4j.LoggerFactory;
 /** HTTP/1.1 on a few loops of its own, so that no request can delay a kernel. */
 public abstract class WebServer implements WebPort.Server {
     private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
+    /** A supervisor commonly kills a process ten seconds after telling it to stop. */
+    private static final long FINISH_SECONDS = 5;
 
     private final List<NettyLoop> loops = new ArrayList<>();
     private final CompletableFuture<List<Lobby>> lobbies = new CompletableFuture<>();
@@ -61,6 +64,13 @@ public abstract class WebServer implements WebPort.Server {
 
     @Override
     public final void close() {
+        lobbies.thenCompose(all -> CompletableFuture.allOf(all.stream().map(Lobby::finish).toArray(CompletableFuture<?>[]::new)))
+                .orTimeout(FINISH_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    LOG.warn("The web port closes with requests unanswered");
+                    return null;
+                })
+                .join();
         loops.forEach(NettyLoop::close);
     }
 }

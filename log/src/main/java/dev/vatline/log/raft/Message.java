@@ -37,8 +37,8 @@ public sealed interface Message {
      * @param syncMillis how long its last sync took
      * @param answers how often it has answered a rejoin check since it opened
      */
-    record Readiness(boolean canLead, long mapVersion, long token, long syncMillis, long answers) {
-        public static final Readiness UNKNOWN = new Readiness(false, 0, 0, 0, 0);
+    record Readiness(boolean canLead, Fitness fitness, long mapVersion, long token, long syncMillis, long answers) {
+        public static final Readiness UNKNOWN = new Readiness(false, Fitness.USUAL, 0, 0, 0, 0);
 
         /** Whether this follower has restarted, or has answered one that did. */
         boolean showsRestartSince(Readiness earlier) {

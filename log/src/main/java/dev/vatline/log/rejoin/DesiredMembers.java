@@ -1,5 +1,7 @@
 package dev.vatline.log.rejoin;
 
+import dev.vatline.log.raft.Fitness;
+import java.util.function.Supplier;
 import dev.vatline.log.Replica;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +14,7 @@ public final class DesiredMembers {
     private Set<Integer> present = Set.of();
     private List<String> regions = List.of();
     private int preferredLeader = Replica.NOBODY;
+    private Supplier<Fitness> fitness = () -> Fitness.USUAL;
     private long mapVersion;
     private boolean mayFound = true;
     private boolean hasBegun;
@@ -148,6 +151,14 @@ public final class DesiredMembers {
     /** Whenever the replica leads, it hands over to this member once that has kept up for a while. */
     public void setPreferredLeader(int member) {
         preferredLeader = member;
+    }
+
+    public Fitness fitness() {
+        return fitness.get();
+    }
+
+    public void setFitness(Supplier<Fitness> current) {
+        fitness = current;
     }
 
     /** Whether the node is about to stop. */

@@ -29,7 +29,7 @@ final class PacketsTest {
                                     5,
                                     LogEntry.Kind.MEMBERS,
                                     MEMBERS.encode(new Encoder()).finish()))),
-            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, 12, -7, 3, 2)),
+            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2)),
             new Message.Release(new LogPosition(302, 5), -7, List.of(new byte[] {1, 2}, new byte[0])),
             new Message.Mismatch(5, 2, 300, 17),
             new Message.Canvass(6, Message.Round.HANDOVER, POSITION),

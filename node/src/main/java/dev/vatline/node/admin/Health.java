@@ -219,6 +219,20 @@ public final class Health {
         return problems;
     }
 
+    /** What is wrong or unfinished with one node's replicas. */
+    public List<String> problemsOf(String name) {
+        Member member = map.named(name);
+        NodeReport node = member == null ? null : node(member.id());
+        if (node == null) {
+            return member == null ? List.of() : List.of(name + " does not answer");
+        }
+        List<String> problems = new ArrayList<>();
+        Stream.concat(Stream.of(reports.keepers()), map.kernels().stream())
+                .filter(seat -> seat.replicas().contains(node.node()))
+                .forEach(seat -> addProblem(seat, node, problems));
+        return problems;
+    }
+
     /** What an operator should know, beside what there is to mend. */
     public List<String> notices() {
         Stream<String> ofTime = reports.nodes().stream()
@@ -380,17 +394,21 @@ public final class Health {
 
     private void addProblems(Seat seat, List<String> problems) {
         String group = Charter.show(seat.kernel());
-        Lead lead = lead(seat.kernel());
         if (!seat.leaving().isEmpty()) {
             problems.add("%s is moving from %s to %s".formatted(group, names(seat.leaving()), names(seat.replicas())));
         }
-        for (int holder : seat.replicas()) {
-            NodeReport node = node(holder);
-            String trouble = node == null ? "" : trouble(seat, node, lead);
-            if (!trouble.isEmpty()) {
-                problems.add("%s on %s %s".formatted(group, names(List.of(holder)), trouble));
-            }
+        seat.replicas().stream().map(this::node).filter(Objects::nonNull).forEach(node -> addProblem(seat, node, problems));
+    }
+
+    private void addProblem(Seat seat, NodeReport node, List<String> problems) {
+        String trouble = trouble(seat, node, lead(seat.kernel()));
+        if (!trouble.isEmpty() || isWarming(seat, node)) {
+            problems.add("%s on %s %s".formatted(Charter.show(seat.kernel()), map.nameOf(node.node()), trouble.isEmpty() ? "is warming up" : trouble));
         }
+    }
+
+    private static boolean isWarming(Seat seat, NodeReport node) {
+        return node.replicas().stream().anyMatch(replica -> replica.group() == seat.kernel() && replica.isWarming());
     }
 
     private String trouble(Seat seat, NodeReport node, @Nullable Lead lead) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a node says of one of its replicas.
  *
  * @param isServing whether it leads, and its kernel or keeper is running
+ * @param isWarming whether its node is still preparing the code that it would run as the leader
  * @param problem why it takes no part, or empty
  * @param awaited the nodes that it waits for at the gate
  * @param lagging the followers that are behind or silent, if it leads
@@ -21,6 +22,7 @@ public record ReplicaReport(
         Role role,
         boolean isServing,
         boolean knowsLeader,
+        boolean isWarming,
         int term,
         String problem,
         List<Integer> awaited,
@@ -37,6 +39,9 @@ public record ReplicaReport(
     public String unreadiness() {
         if (!problem.isEmpty()) {
             return problem;
+        }
+        if (isWarming && !isServing) {
+            return "warming up";
         }
         if (isServing || (role == Role.FOLLOWER && knowsLeader)) {
             return "";

@@ -225,6 +225,18 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         }
     }
 
+    /** The node is stopping. If it has handed this client's kernel over, it says to whom. */
+    void stop() {
+        int successor = stage instanceof Attached attached
+                ? home.replicas.leaderOf(attached.driver.id()).node()
+                : ClusterMap.NOBODY;
+        if (successor == ClusterMap.NOBODY || successor == self.id()) {
+            refuse(Cause.UNAVAILABLE, "the node is stopping");
+        } else {
+            redirect(successor);
+        }
+    }
+
     /** Comes about once a second. */
     void tick() {
         if (++idleTicks > MAX_IDLE_TICKS) {

@@ -35,6 +35,6 @@ public final class LoopClients {
     }
 
     public void stop() {
-        List.copyOf(ports).forEach(port -> port.refuse(FromNode.Cause.UNAVAILABLE, "the node is stopping"));
+        List.copyOf(ports).forEach(ClientPort::stop);
     }
 }

@@ -1,5 +1,7 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.warm.ScratchKernels;
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -13,7 +15,7 @@ import dev.vatline.runtime.logging.VatLog;
  * @param vatLog where those programs log
  * @param culprits the turns that they must not run
  */
-public record KernelOpener(VatLog vatLog, Culprits culprits, Opening opening) {
+public record KernelOpener(VatLog vatLog, Culprits culprits, Warmer warmer, Opening opening) {
     /** It is called on that replica's loop. */
     public interface Opening {
         Kernel open(int id, Rows rows, Settings settings);
@@ -22,7 +24,7 @@ public record KernelOpener(VatLog vatLog, Culprits culprits, Opening opening) {
     public static KernelOpener of(VatRuntime runtime) {
         return new KernelOpener(
                 runtime.log(),
-                runtime.culprits(),
+                runtime.culprits(), new Warmer(runtime.cache(), ScratchKernels::rehearse),
                 (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(settings), settings));
     }
 

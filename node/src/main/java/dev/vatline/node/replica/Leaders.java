@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.drive.KernelDriver;
@@ -16,6 +17,8 @@ public interface Leaders {
     KernelPasts pasts();
 
     Settings settings();
+
+    Warmer warmer();
 
     /** Tells the keepers now what is {@linkplain KernelPasts#report reported} to them. */
     void checkIn();

@@ -1,5 +1,9 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.log.raft.Fitness;
+import dev.vatline.node.warm.WarmUp;
+import dev.vatline.base.Rows;
+import java.util.Optional;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.LostHistoryException;
@@ -82,6 +86,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private final Capture capture;
     private final HistoryCheck history;
     private final Replica replica;
+    /** The keepers run no program. */
+    private final Optional<WarmUp> warmUp;
+
     private final Set<Visitor> waitingClients = new LinkedHashSet<>();
 
     /** When each member was first excused, if nothing has come from it since. */
@@ -127,6 +134,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         history = new HistoryCheck(group, leaders.pasts());
         self = node.id();
         replica = open.apply(this);
+        warmUp = group == Charter.KEEPERS ? Optional.empty() : Optional.of(new WarmUp(loop, leaders.warmer(), replica, this::stored));
+        replica.wishes().setFitness(() -> isCold() ? Fitness.COLD : Fitness.USUAL);
     }
 
     public Capture capture() {
@@ -291,6 +300,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     public void tick() {
         capture.tick();
+        warmUp.ifPresent(WarmUp::tick);
         ahead.tick();
         reportFilled();
         forbidSecondFounding();
@@ -305,12 +315,14 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     public ReplicaReport report() {
+        warmUp.ifPresent(WarmUp::advance);
         ReplicaStatus status = replica.status();
         return new ReplicaReport(
                 group,
                 status.role(),
                 isServing(),
                 status.leader() != Replica.NOBODY,
+                isCold(),
                 status.term(),
                 Stream.of(problem, problemOf(status), ahead.problem(), migration == null ? "" : migration.describe())
                         .filter(each -> !each.isEmpty())
@@ -326,6 +338,14 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 status.commits(),
                 status.syncs(),
                 driver == null ? null : driver.kernel().census());
+    }
+
+    private boolean isCold() {
+        return warmUp.isPresent() && warmUp.get().isCold();
+    }
+
+    private StoredGroup stored(Rows rows) {
+        return new StoredGroup(group, rows, node.charter(), leaders.settings());
     }
 
     private void reportFilled() {
@@ -439,7 +459,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private void migrate(Leadership granted, Consumer<GroupMigrator> then) {
         GroupMigrator migrator;
         try {
-            migrator = new GroupMigrator(new StoredGroup(group, granted.rows(), node.charter(), leaders.settings()));
+            migrator = new GroupMigrator(stored(granted.rows()));
         } catch (CannotMigrateException e) {
             problem = String.valueOf(e.getMessage());
             LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
@@ -519,6 +539,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public void leaderChanged(int leader, int newTerm) {
         isFoundingPermitted &= leader == Replica.NOBODY;
+        if (leader != Replica.NOBODY) {
+            warmUp.ifPresent(WarmUp::heardOfLeader);
+        }
         reportFilled();
         placeWaitingClients();
     }

@@ -1,23 +1,22 @@
-package dev.vatline.gateway.call;
+package dev.vatline.values;
 
 import dev.vatline.api.Remote;
-import dev.vatline.values.NameHandle;
-import dev.vatline.values.Scope;
-import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a value whose references this node does not hold. They can be shown, and nothing else. */
-final class NamesOnly implements Scope {
+/** For values outside any vat or session. Their references can be shown, and nothing else. */
+public final class NamesOnly implements Scope {
+    public static final Scope SCOPE = new NamesOnly();
+
     private record Name(long name, Scope scope) implements NameHandle {}
 
     private NamesOnly() {}
 
-    static @Nullable Object read(FrontDesk.Unheld result) {
+    public static @Nullable Object read(FrontDesk.Unheld result) {
         long[] names = result.names().stream().mapToLong(Long::longValue).toArray();
-        return Values.decode(new Value(result.bytes(), names), Object.class, new NamesOnly());
+        return Values.decode(new Value(result.bytes(), names), Object.class, SCOPE);
     }
 
     @Override

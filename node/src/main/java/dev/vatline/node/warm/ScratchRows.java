@@ -1,0 +1,46 @@
+package dev.vatline.node.warm;
+
+import dev.vatline.base.Rows;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Rows that are never saved. */
+final class ScratchRows implements Rows {
+    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return rows.get(key);
+    }
+
+    @Override
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return List.of();
+        }
+        NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
+        return (descending ? range.reversed() : range)
+                .entrySet().stream()
+                        .limit(limit)
+                        .map(row -> new Row(row.getKey(), row.getValue()))
+                        .toList();
+    }
+
+    @Override
+    public void insert(byte[] key, byte[] value) {
+        rows.put(key, value);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        rows.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        rows.remove(key);
+    }
+}
