@@ -284,7 +284,7 @@ final class Incarnation implements Line.Owner {
         if (mayDoze) {
             return;
         }
-        line.tick(attached && outbox.isEmpty() && !scope.holdings.expectsNews());
+        line.tick(attached && outbox.isEmpty() && !scope.holdings.expectsNews(), !outbox.isEmpty());
         if (mayChooseAgain() && ++ticksUnattached >= ticksToChooseAgain) {
             chooseAgain();
         }

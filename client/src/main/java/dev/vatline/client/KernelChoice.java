@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.Optional;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
@@ -101,6 +102,19 @@ final class KernelChoice {
                 .filter(holder -> !addresses.contains(map().node(holder).address()))
                 .count();
         return 2 * outside > holders.size();
+    }
+
+    /** Whether a node may be sent the token. Any thread may ask. */
+    boolean trusts(String node) {
+        return map == null || !map().hasRemoved(node);
+    }
+
+    /** Another of the kernel's replicas in a node's region. Only there is a silent leader replaced before a client gives it up. */
+    Optional<Address> replicaBeside(int node) {
+        return map().kernel(kernel()).replicas().stream()
+                .filter(other -> other != node && !map().areApart(node, other))
+                .map(other -> map().node(other).address())
+                .findFirst();
     }
 
     boolean isFirstChoice(int node) {

@@ -55,11 +55,13 @@ final class Line implements Connection.Listener {
     private final Set<Address> strangers = new HashSet<>();
 
     private @Nullable Connection connection;
+    private @Nullable Scout scout;
     private ToClientReader reader = new ToClientReader();
     private Loop.@Nullable Timer retry;
     private Address address;
     private @Nullable Address suspect;
     private long suspectedNanos;
+    private int node;
     private boolean open;
     private boolean isServed;
     private int failures;
@@ -83,7 +85,7 @@ final class Line implements Connection.Listener {
         Connection dialled = environment.dialer().dial(address, environment.loop(), this);
         connection = dialled;
         reader = new ToClientReader();
-        dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
+        dialled.send(hello().encode());
     }
 
     /** Makes a new connection to the same node. */
@@ -93,6 +95,7 @@ final class Line implements Connection.Listener {
     }
 
     void hangUp() {
+        recallScout();
         Connection old = connection;
         connection = null;
         open = false;
@@ -134,13 +137,18 @@ final class Line implements Connection.Listener {
     }
 
     /** @param isIdle whether the session waits for nothing */
-    void tick(boolean isIdle) {
+    void tick(boolean isIdle, boolean hasUnsaved) {
         if (connection == null || (isIdle && pulse.skipsIdleTick())) {
             return;
         }
-        switch (pulse.tick(connection.backlogBytes())) {
+        switch (pulse.tick(connection.backlogBytes(), hasUnsaved)) {
             case WAIT -> {}
             case PING -> ping();
+            case DOUBT -> {
+                if (open && !isIdle && scout == null) {
+                    route.replicaBeside(node).ifPresent(other -> scout = new Scout(environment, other, hello(), route, this::scouted));
+                }
+            }
             case GIVE_UP -> {
                 suspect = address;
                 suspectedNanos = environment.loop().steadyNanos();
@@ -152,7 +160,7 @@ final class Line implements Connection.Listener {
     @Override
     public void received(Connection from, byte[] packet) {
         if (from.equals(connection)) {
-            pulse.heard();
+            receiving(from);
             try {
                 handle(FromNode.decode(packet));
             } catch (MalformedException error) {
@@ -163,13 +171,14 @@ final class Line implements Connection.Listener {
 
     @Override
     public boolean trusts(String node) {
-        return route.mapVersion() == 0 || !route.map().hasRemoved(node);
+        return route.trusts(node);
     }
 
     @Override
     public void receiving(Connection from) {
         if (from.equals(connection)) {
             pulse.heard();
+            recallScout();
         }
     }
 
@@ -185,6 +194,26 @@ final class Line implements Connection.Listener {
             owner.rejected(address + ": " + reason);
         } else {
             lost(reason);
+        }
+    }
+
+    private ToNode.Hello hello() {
+        return new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion());
+    }
+
+    private void scouted(int leader) {
+        Address named = route.addressOf(leader);
+        if (named != null && leader != node) {
+            route.tryNext(named);
+            pulse.expectCrowd();
+            lost("it is silent, and has been replaced");
+        }
+    }
+
+    private void recallScout() {
+        if (scout != null) {
+            scout.end();
+            scout = null;
         }
     }
 
@@ -253,6 +282,7 @@ final class Line implements Connection.Listener {
             owner.rejected("the session's kernel, " + route.kernel() + ", was lost, and an operator has abandoned it");
         } else if (route.isHolder(node)) {
             route.reached(node);
+            this.node = node;
             send(new ToNode.Attach(route.kernel()));
             open = true;
             owner.opened();

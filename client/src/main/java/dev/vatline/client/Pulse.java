@@ -25,6 +25,8 @@ final class Pulse {
     enum Verdict {
         WAIT,
         PING,
+        /** The ping is overdue, so the node may have been replaced. */
+        DOUBT,
         GIVE_UP
     }
 
@@ -34,6 +36,9 @@ final class Pulse {
     private int idleTicks;
     private int age;
     private int quiet;
+    /** How quiet it was when the ping went, or zero. */
+    private int pingedAt;
+
     private int roundTripTicks;
     private int slowHandshakes;
     private int silences;
@@ -77,10 +82,12 @@ final class Pulse {
         return idleTicks != 0;
     }
 
-    Verdict tick(long backlogBytes) {
+    /** @param isOwedWord whether a request is unsaved, which a node that is well confirms at once */
+    Verdict tick(long backlogBytes, boolean isOwedWord) {
         age = Math.min(age + 1, TICKS_TO_TRUST << MAX_SILENCE_DOUBLINGS);
         quiet = lastBacklogBytes - backlogBytes >= PROGRESS_BYTES ? 0 : quiet + 1;
         lastBacklogBytes = backlogBytes;
+        pingedAt = quiet <= 1 ? 0 : pingedAt;
         if (!welcomed) {
             int allowed = everWelcomed ? TICKS_OF_SILENCE + 2 * roundTripTicks : TICKS_FOR_FIRST_HANDSHAKE;
             if (quiet <= allowed << Math.min(slowHandshakes / 2, MAX_HANDSHAKE_DOUBLINGS)) {
@@ -96,6 +103,10 @@ final class Pulse {
         if (age >= TICKS_TO_TRUST && quiet <= 1) {
             silences = 0;
         }
-        return quiet == TICKS_BEFORE_PING ? Verdict.PING : Verdict.WAIT;
+        if (pingedAt == 0 && quiet >= TICKS_BEFORE_PING - (isOwedWord && roundTripTicks == 0 ? 1 : 0)) {
+            pingedAt = quiet;
+            return Verdict.PING;
+        }
+        return pingedAt > 0 && quiet > pingedAt + roundTripTicks ? Verdict.DOUBT : Verdict.WAIT;
     }
 }

@@ -11,7 +11,7 @@ class PulseTest {
         pulse.dialled();
         pulse.welcomed();
         int ticks = 1;
-        while (pulse.tick(0) != Pulse.Verdict.GIVE_UP) {
+        while (pulse.tick(0, false) != Pulse.Verdict.GIVE_UP) {
             ticks++;
         }
         return ticks;
@@ -34,7 +34,7 @@ class PulseTest {
         pulse.welcomed();
 
         for (long backlogBytes = 40 << 20; backlogBytes > 0; backlogBytes -= 100_000) {
-            assertThat(pulse.tick(backlogBytes)).isNotEqualTo(Pulse.Verdict.GIVE_UP);
+            assertThat(pulse.tick(backlogBytes, false)).isNotEqualTo(Pulse.Verdict.GIVE_UP);
         }
     }
 }

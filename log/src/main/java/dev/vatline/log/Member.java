@@ -65,6 +65,7 @@ final class Member {
     private final RollCall rollCall;
     private final RejoinRules rules;
     private final Raft raft;
+    private final LeaderWatch watch;
     private final SnapshotReceiver snapshots;
     private final ReleaseReceiver releases;
     private final Supplier<Readiness> readiness = this::readiness;
@@ -111,6 +112,7 @@ final class Member {
         rollCall = new RollCall(context.self(), context.wishes(), floor);
         rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
         raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
+        watch = new LeaderWatch(scope, context.peers(), this::abandonLeader);
         snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, raft, installer));
         releases = new ReleaseReceiver(writer, context.random(), context.listener()::release);
     }
@@ -182,6 +184,8 @@ final class Member {
         }
         if (leader() == Replica.NOBODY) {
             rollCall.tick(this::newGate);
+        } else if (term == null) {
+            watch.tick(leader());
         }
         snapshots.tick(raft.term());
         store.tick();
@@ -201,12 +205,16 @@ final class Member {
         scope.schedule(STRAGGLER_NANOS, () -> {
             if (leader() == suspect) {
                 raft.suspectLeader();
+                abandonLeader();
             }
         });
     }
 
     void excuse(int member) {
         raft.excuse(member);
+        if (member == leader()) {
+            watch.heard(false);
+        }
     }
 
     void standAgain() {
@@ -334,9 +342,15 @@ final class Member {
             throw new DamageException(String.valueOf(e.getMessage()), e);
         }
         if (append.term() == raft.term()) {
+            watch.heard(!append.entries().isEmpty());
             floor.heardOfCommit(append.commitIndex());
             neededAfter = append.neededAfter();
         }
+    }
+
+    private void abandonLeader() {
+        raft.abandonLeader();
+        advance();
     }
 
     private void afterSync() {

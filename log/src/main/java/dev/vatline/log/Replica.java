@@ -34,6 +34,9 @@ public interface Replica {
     interface Transport {
         void send(int member, byte[] packet);
 
+    /** Asks for a sign of life from a member whose packet is so late. If none comes, {@code ifSilent} may run. It is only a hint. */
+    default void probe(int member, long lateNanos, Runnable ifSilent) {}
+
         /** For the small packets of an election, which should not wait behind entries. */
         default void sendUrgent(int member, byte[] packet) {
             send(member, packet);
@@ -75,6 +78,11 @@ public interface Replica {
                 } else {
                     transport.send(member, Packets.encode(message));
                 }
+            }
+
+            @Override
+            public void probe(int member, long lateNanos, Runnable ifSilent) {
+                transport.probe(member, lateNanos, ifSilent);
             }
 
             @Override

@@ -20,6 +20,10 @@ final class Patience {
         ticksToCalm = Math.max(ticksToCalm - 1, 0);
     }
 
+    boolean isStretched() {
+        return stretch(1) > 1;
+    }
+
     int stretch(int ticks) {
         return ticks << Math.max(Math.ceilDiv(ticksToCalm, TICKS_PER_ELECTION) - FREE_ELECTIONS, 0);
     }

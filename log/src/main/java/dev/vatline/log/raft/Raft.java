@@ -117,9 +117,19 @@ public final class Raft {
         if (following != null) {
             following.tick();
         }
-        if (--ticksLeft > 0 || awaitsSyncs()) {
-            return;
+        if (--ticksLeft <= 0 && !awaitsSyncs()) {
+            seekLeader();
         }
+    }
+
+    /** Gives up on the leader now. While elections are backing off, a hint like this counts for nothing. */
+    public void abandonLeader() {
+        if (leading == null && leader != NOBODY && !patience.isStretched()) {
+            seekLeader();
+        }
+    }
+
+    private void seekLeader() {
         Poll early = earlyPoll;
         loseLeader();
         if (early != null && wouldSupport(early.canvass)) {

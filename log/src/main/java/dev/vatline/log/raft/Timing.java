@@ -10,7 +10,7 @@ public final class Timing {
     public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A follower that has been sent nothing for this many ticks gets a heartbeat. */
-    static final int HEARTBEAT_TICKS = 2;
+    public static final int HEARTBEAT_TICKS = 2;
 
     /**
      * At this tick of silence a follower stands, or a leader resigns. It comes after 0.9 s or more, which outlasts a

@@ -73,6 +73,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private long reassuredNanos;
     private long earlyBytes;
     private int idleTicks;
+    private boolean isAsking;
 
     ClientPort(
             ClientAcceptor acceptor,
@@ -250,11 +251,25 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             when stage instanceof Attached attached -> attached.driver.receiveFromClient(attached.number, bytes);
             case ToNode.Packet _ when stage instanceof Waiting waiting -> keep(waiting, packet);
             case ToNode.Ping _ -> pong();
-            case ToNode.Attach(int kernel) when stage instanceof Welcomed -> attach(kernel);
+            case ToNode.Attach(int kernel) when stage instanceof Welcomed && !isAsking -> attach(kernel);
             case ToNode.Administer request when stage instanceof Welcomed -> administer(request);
-            case ToNode.Packet _, ToNode.Hello _, ToNode.Attach _, ToNode.Administer _ ->
+            case ToNode.WhoLeads(int kernel) when stage instanceof Welcomed && !isAsking -> tellLeader(kernel);
+            case ToNode.Packet _, ToNode.Hello _, ToNode.WhoLeads _, ToNode.Attach _, ToNode.Administer _ ->
                 refuse(Cause.MALFORMED, outOfTurn(message));
         }
+    }
+
+    private void tellLeader(int kernel) {
+        isAsking = true;
+        LoopClients owner = acceptor.loopOf(kernel);
+        Loop first = home.loop;
+        owner.loop.execute(() -> {
+            int leader = owner.replicas.leaderOf(kernel).node();
+            first.execute(() -> {
+                isAsking = false;
+                send(new FromNode.Redirect(leader));
+            });
+        });
     }
 
     private void join(ReplicaHost host) {

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * Keeps a replica from being taken for dead because it is busy. It has a loop and connections of its own, which carry no
  * data and run no turn. While a kernel's loop is late, or its heartbeats wait behind data, this sends excuses in their
  * place. It sends nothing while all is well, and a process that is paused or gone sends no excuse. It also
- * carries the accusations of turns that hold a loop for good.
+ * carries {@link LifeChecks}, and the accusations of turns that hold a loop for good.
  */
 public final class ControlPath implements Channels.Events {
     /** One kernel's loop, and how many ticks ago it was given a task that it has not run yet. */
@@ -36,6 +36,7 @@ public final class ControlPath implements Channels.Events {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
+    private final LifeChecks checks;
     private final Culprits culprits;
     private final BiConsumer<Sender, PeerMessage.ForGroup> replicas;
     private final List<Watched> watched = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class ControlPath implements Channels.Events {
         this.self = self;
         this.replicas = replicas;
         channels = new Channels(loop, 0, self, incarnations, dialer, random, this, false);
+        checks = new LifeChecks(loop, self, channels);
     }
 
     public Channels channels() {
@@ -88,8 +90,14 @@ public final class ControlPath implements Channels.Events {
         loop.execute(() -> channels.send(node, Lane.CONTROL, message, false));
     }
 
+    /** Runs {@code ifSilent} on this path's loop, if a node of this region gives no sign of life in time. Any loop may call it. */
+    void probe(int node, long lateMillis, Runnable ifSilent) {
+        loop.execute(() -> checks.ask(node, lateMillis, ifSilent));
+    }
+
     @Override
     public void received(Sender sender, PeerMessage message) {
+        checks.heard(sender.node());
         if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
             sender.reply(new PeerMessage.Excuse(excuse.group(), false));
         }
@@ -108,7 +116,11 @@ public final class ControlPath implements Channels.Events {
         if (isStopped) {
             return;
         }
-        loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
+        long dueMillis = loop.steadyMillis() + PeerPolicy.TICK_NANOS / 1_000_000;
+        loop.schedule(PeerPolicy.TICK_NANOS, () -> {
+            checks.stalled(loop.steadyMillis() - dueMillis);
+            tick();
+        });
         followCharter();
         seats.forEach(seat -> seat.holders().forEach(holder -> channels.warm(holder, Lane.CONTROL)));
         culprits.tick(PeerPolicy.TICK_NANOS / 1_000_000)

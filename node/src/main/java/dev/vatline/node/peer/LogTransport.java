@@ -41,6 +41,11 @@ public final class LogTransport implements Replica.Transport {
     }
 
     @Override
+    public void probe(int member, long lateNanos, Runnable ifSilent) {
+        control.probe(member, lateNanos / 1_000_000, () -> channels.loop.execute(ifSilent));
+    }
+
+    @Override
     public boolean isPaused(int member) {
         PeerConnection line = channels.connection(member, Lane.REPLICATION);
         return line != null && line.isPaused();

@@ -102,6 +102,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private int term;
     private long ticks;
     private long resignedTerm = -1;
+    /** A leader whose connection has closed, until it is heard again. No client is sent to it. */
+    private int lostLeader = Replica.NOBODY;
+
     private String problem = "";
     private boolean isMapRecent;
 
@@ -205,6 +208,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         switch (message) {
             case PeerMessage.Replication replication -> {
                 excusedMillis.remove(sender.node());
+                if (sender.node() == lostLeader) {
+                    lostLeader = Replica.NOBODY;
+                    placeWaitingClients();
+                }
                 if (transport.copies().take(sender, replication.serial())) {
                     replica.receive(sender.node(), replication.packet());
                 }
@@ -251,6 +258,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     public void connectionLost(int member) {
+        lostLeader = member == replica.leader() ? member : lostLeader;
         replica.connectionLost(member);
     }
 
@@ -281,7 +289,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
     public void attach(Visitor client) {
-        int leader = leader().node();
+        int leader = replica.leader() == lostLeader ? ClusterMap.NOBODY : leader().node();
         if (driver != null) {
             client.serve(driver);
         } else if (!problem.isEmpty() && !HistoryCheck.isWait(problem) && replica.leader() == self) {

@@ -1,5 +1,6 @@
 package dev.vatline.platform.wire;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
@@ -43,6 +44,9 @@ public sealed interface ToNode {
     /** Answered at once, without a commit. A node that has gone silent sends no reset, so this is how a client finds out. */
     record Ping() implements ToNode {}
 
+    /** For a connection that is not attached. The answer is a {@link FromNode.Redirect}, which must be awaited. The connection stays open. */
+    record WhoLeads(int kernel) implements ToNode {}
+
     /** An operator's request, which needs a token with the right to administer, and a connection that is not attached. */
     record Administer(long id, byte[] request) implements ToNode {}
 
@@ -61,6 +65,7 @@ public sealed interface ToNode {
             case Attach(int kernel) -> new Encoder().tag(1).number(kernel).finish();
             case Packet(byte[] bytes) -> Tagged.wrap(2, bytes);
             case Ping _ -> new byte[] {3};
+            case WhoLeads(int kernel) -> new Encoder().tag(5).number(kernel).finish();
             case Administer(long id, byte[] request) ->
                 new Encoder().tag(4).number(id).bytes(request).finish();
         };
@@ -81,6 +86,7 @@ public sealed interface ToNode {
             case 1 -> new Attach(in.count());
             case 3 -> new Ping();
             case 4 -> new Administer(in.number(), in.bytes());
+            case 5 -> new WhoLeads(in.below(Names.MAX_KERNELS));
             default -> throw Decoder.unknown("message to a node", tag);
         });
     }
