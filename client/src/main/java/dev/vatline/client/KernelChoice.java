@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import java.util.Optional;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -146,7 +146,8 @@ final class Line implements Connection.Listener {
             case PING -> ping();
             case DOUBT -> {
                 if (open && !isIdle && scout == null) {
-                    route.replicaBeside(node).ifPresent(other -> scout = new Scout(environment, other, hello(), route, this::scouted));
+                    route.replicaBeside(node)
+                            .ifPresent(other -> scout = new Scout(environment, other, hello(), route, this::scouted));
                 }
             }
             case GIVE_UP -> {

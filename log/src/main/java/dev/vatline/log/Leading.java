@@ -239,6 +239,12 @@ final class Leading implements Leadership, Rows {
         return writer.unwrittenBytes() < backlogBytes ? leader.commitIndex() : writer.commitIndex();
     }
 
+    /** Whether commits have run so far ahead of this replica's disk that they wait for it, or soon will. */
+    boolean isOutrunningDisk() {
+        long entries = leader.commitIndex() - writer.commitIndex();
+        return entries > LeaderState.PENDING_ENTRIES / 2 || (entries > 0 && writer.unwrittenBytes() > backlogBytes / 2);
+    }
+
     /** Whether every batch is in the log, so that an entry of another kind may come next. */
     boolean isProposed() {
         return unproposed.isEmpty();

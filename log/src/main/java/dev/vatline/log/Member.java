@@ -1,6 +1,5 @@
 package dev.vatline.log;
 
-import dev.vatline.log.store.ReadOnlyRows;
 import dev.vatline.base.Rows;
 import dev.vatline.log.feed.FollowerFeed;
 import dev.vatline.log.feed.SnapshotReceiver;
@@ -33,6 +32,7 @@ import dev.vatline.log.release.ReleaseReceiver;
 import dev.vatline.log.store.Applier;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.ReadOnlyRows;
 import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.Scrub;
 import java.util.List;
@@ -477,6 +477,11 @@ final class Member {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
         long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
         return new Readiness(
-                canLead, context.wishes().fitness(), context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis, answers);
+                canLead,
+                context.wishes().fitness(),
+                context.wishes().mapVersion(),
+                releases.tokenFor(raft.leader()),
+                syncMillis,
+                answers);
     }
 }

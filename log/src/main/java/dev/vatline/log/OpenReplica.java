@@ -1,7 +1,6 @@
 package dev.vatline.log;
 
 import dev.vatline.base.Rows;
-import java.util.function.Consumer;
 import dev.vatline.log.Phase.Busy;
 import dev.vatline.log.Phase.Closed;
 import dev.vatline.log.Phase.Serving;
@@ -24,6 +23,7 @@ import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,7 +225,9 @@ final class OpenReplica implements Replica {
     }
 
     private void awaitHandOver(long deadlineNanos, Runnable then) {
-        if (phase instanceof Serving(Member member) && loop.steadyNanos() - deadlineNanos < 0 && (member.steer() || member.leader() == NOBODY)) {
+        if (phase instanceof Serving(Member member)
+                && loop.steadyNanos() - deadlineNanos < 0
+                && (member.steer() || member.leader() == NOBODY)) {
             loop.schedule(Timing.TICK_NANOS / 10, () -> awaitHandOver(deadlineNanos, then));
         } else {
             then.run();

@@ -1,8 +1,7 @@
 package dev.vatline.log;
 
-import dev.vatline.base.Rows;
-import java.util.function.Consumer;
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Rows;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
@@ -12,6 +11,7 @@ import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,8 +34,8 @@ public interface Replica {
     interface Transport {
         void send(int member, byte[] packet);
 
-    /** Asks for a sign of life from a member whose packet is so late. If none comes, {@code ifSilent} may run. It is only a hint. */
-    default void probe(int member, long lateNanos, Runnable ifSilent) {}
+        /** Asks for a sign of life from a member whose packet is so late. If none comes, {@code ifSilent} may run. It is only a hint. */
+        default void probe(int member, long lateNanos, Runnable ifSilent) {}
 
         /** For the small packets of an election, which should not wait behind entries. */
         default void sendUrgent(int member, byte[] packet) {

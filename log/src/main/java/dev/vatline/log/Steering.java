@@ -3,6 +3,7 @@ package dev.vatline.log;
 import dev.vatline.log.feed.FollowerFeed;
 import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogWriter;
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
@@ -33,6 +34,7 @@ final class Steering {
     /** A member that has fallen behind is as good as absent, once one write has taken this long. */
     private static final long HUNG_DISK_MILLIS = 3000;
 
+    private static final long SLOW_DISK_MILLIS = 200;
     private static final int LEARNERS = 2;
     private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -104,10 +106,8 @@ final class Steering {
             boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
             if (!moveMembers(members) && !isAnySilent) {
                 handOver(possibleLeaders()
-                        .filter(voter -> voter.member() == desired.preferredLeader())
-                        .filter(voter -> voter.steadyTicks() >= STEADY_TICKS)
-                        .filter(voter -> !voter.readiness().fitness().isUnfitBeside(desired.fitness()))
-                        .findAny());
+                        .filter(voter -> isPreferred(voter) || (isKeepingUp(voter) && wouldRelieve(voter)))
+                        .min(FITTEST_FIRST));
             }
         }
     }
@@ -128,6 +128,32 @@ final class Steering {
             hasAskedSuccessor = false;
             leading.hold(false);
         }
+    }
+
+    private boolean isPreferred(FollowerProgress voter) {
+        return voter.member() == desired.preferredLeader()
+                && voter.steadyTicks() >= STEADY_TICKS
+                && !voter.readiness().fitness().isUnfitBeside(desired.fitness())
+                && (voter.syncedIndex() >= leader.commitIndex()
+                        || !isFarSlower(voter.readiness().syncMillis(), syncMillis()));
+    }
+
+    /** Whether this leader's machine or disk is slow, and a voter's is not. Leading from another region would cost more than stalls do. */
+    private boolean wouldRelieve(FollowerProgress voter) {
+        Fitness fitness = voter.readiness().fitness();
+        return (desired.fitness() == Fitness.SLOW
+                        && fitness == Fitness.STEADY
+                        && !desired.areApart(self, voter.member()))
+                || (leading.isOutrunningDisk()
+                        && isFarSlower(syncMillis(), voter.readiness().syncMillis()));
+    }
+
+    private long syncMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
+    }
+
+    private static boolean isFarSlower(long syncMillis, long otherMillis) {
+        return syncMillis > SLOW_DISK_MILLIS + 4 * otherMillis;
     }
 
     /**

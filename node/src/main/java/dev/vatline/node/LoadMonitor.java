@@ -1,6 +1,7 @@
 package dev.vatline.node;
 
 import dev.vatline.kernel.BusyShare;
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.Speed;
@@ -31,6 +32,10 @@ final class LoadMonitor {
         if (isOn) {
             probe.start();
         }
+    }
+
+    Fitness fitness() {
+        return probe.fitness();
     }
 
     void stop() {

@@ -1,11 +1,11 @@
 package dev.vatline.node;
 
-import dev.vatline.node.warm.Warmer;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
@@ -41,6 +41,7 @@ import dev.vatline.node.replica.Leaders;
 import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.TraceSpan;
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
@@ -393,6 +394,11 @@ public final class Node implements Acceptor {
         @Override
         public Warmer warmer() {
             return opener.warmer();
+        }
+
+        @Override
+        public Fitness fitness() {
+            return load.fitness();
         }
 
         @Override

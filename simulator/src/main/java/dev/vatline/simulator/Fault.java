@@ -12,6 +12,8 @@ public enum Fault {
     /** One host's packets to another are held, for up to half a minute. */
     FREEZE,
     PAUSE,
+    /** A node is paused for half of the time, in spells of up to half a second. */
+    STUTTER,
     /** A node's wall clock jumps by up to a minute, either way. */
     CLOCK_JUMP,
     /**

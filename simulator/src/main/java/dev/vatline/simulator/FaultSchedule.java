@@ -39,6 +39,7 @@ public final class FaultSchedule {
     private static final Duration LONGEST = Duration.ofSeconds(15);
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
     private static final Duration SLOWEST_SYNC = Duration.ofSeconds(1);
+    private static final Duration LONGEST_SPELL = Duration.ofMillis(500);
     private static final Duration WORST_CLOCK_ERROR = Duration.ofDays(5_000);
     private static final Duration LEAST_CLOCK_ERROR = Duration.ofSeconds(10);
     private static final Duration SHORTEST_TWIN = Duration.ofSeconds(2);
@@ -216,6 +217,7 @@ public final class FaultSchedule {
             case ONE_WAY_PARTITION -> split("to", network::block);
             case FREEZE -> freeze(pick(world.hosts()), node.host());
             case PAUSE -> during(node::pause, node::resume);
+            case STUTTER -> during(() -> node.stutter(upTo(LONGEST_SPELL)), node::resume);
             case CLOCK_JUMP -> {
                 Duration jump = Duration.ofMillis(random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS));
                 during(() -> node.setClockError(jump), () -> node.setClockError(Duration.ZERO));

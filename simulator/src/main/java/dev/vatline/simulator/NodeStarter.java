@@ -1,12 +1,12 @@
 package dev.vatline.simulator;
 
-import dev.vatline.node.warm.Warmer;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Node;
 import dev.vatline.node.NodeEnvironment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
@@ -108,16 +108,17 @@ final class NodeStarter {
                 new Culprits(),
                 new Random(seed));
         logs.add(runtime.log());
-        return new KernelOpener(runtime.log(), runtime.culprits(), new Warmer(runtime.cache(), () -> {}), (id, rows, settings) -> {
-            engine.trace().note(host + " leads kernel " + id);
-            Programs programs = calendar.watch(runtime.programs(settings));
-            Programs timed = programs.runningWith(delivery -> {
-                host.processor()
-                        .compute(host.processor().costs().turnNanos()
-                                + plan.turnTimes.apply(delivery).toNanos());
-                return programs.run(delivery);
-            });
-            return plan.opener.open(id, rows, timed, settings);
-        });
+        return new KernelOpener(
+                runtime.log(), runtime.culprits(), new Warmer(runtime.cache(), () -> {}), (id, rows, settings) -> {
+                    engine.trace().note(host + " leads kernel " + id);
+                    Programs programs = calendar.watch(runtime.programs(settings));
+                    Programs timed = programs.runningWith(delivery -> {
+                        host.processor()
+                                .compute(host.processor().costs().turnNanos()
+                                        + plan.turnTimes.apply(delivery).toNanos());
+                        return programs.run(delivery);
+                    });
+                    return plan.opener.open(id, rows, timed, settings);
+                });
     }
 }

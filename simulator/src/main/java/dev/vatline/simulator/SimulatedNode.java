@@ -114,8 +114,8 @@ public final class SimulatedNode {
     public void resume() {
         if (process.isPaused() && process != suspended) {
             note("resumes");
-            process.resume();
         }
+        process.resume();
     }
 
     /** Returns what wakes it after a sleep of a given length. Nothing else does, but it can be killed meanwhile. */
@@ -198,6 +198,12 @@ public final class SimulatedNode {
     public void failSyncs(boolean isFailing) {
         note(isFailing ? "fails its syncs" : "can sync again");
         disk.failSyncs(isFailing);
+    }
+
+    /** Has it pause and run by turns, each for this long, until {@link #resume}. */
+    public void stutter(Duration spell) {
+        note("stutters, in spells of " + spell.toMillis() + " ms");
+        process.stutter(spell.toNanos());
     }
 
     /** Makes each of its syncs take this much longer. */

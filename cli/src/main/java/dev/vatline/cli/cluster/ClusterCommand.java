@@ -1,7 +1,5 @@
 package dev.vatline.cli.cluster;
 
-import java.time.Duration;
-import java.util.ArrayList;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
@@ -9,6 +7,8 @@ import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -108,7 +108,8 @@ public final class ClusterCommand {
             List<LocalNode> named = named(cluster, names);
             List<LocalNode> stopped =
                     named.stream().filter(node -> !node.isRunning()).toList();
-            List<LocalNode> running = named.stream().filter(node -> !stopped.contains(node)).toList();
+            List<LocalNode> running =
+                    named.stream().filter(node -> !stopped.contains(node)).toList();
             cluster.start(stopped, System.err::println);
             stopped.forEach(ClusterCommand::awaitStart);
             List<LocalNode> started = new ArrayList<>(stopped);

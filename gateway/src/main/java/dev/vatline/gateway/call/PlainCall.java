@@ -1,6 +1,5 @@
 package dev.vatline.gateway.call;
 
-import dev.vatline.values.NamesOnly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
@@ -21,6 +20,7 @@ import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.runtime.host.KeyedCalls;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.NamesOnly;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;

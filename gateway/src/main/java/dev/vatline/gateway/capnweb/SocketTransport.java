@@ -1,9 +1,9 @@
 package dev.vatline.gateway.capnweb;
 
-import dev.vatline.gateway.web.Answering;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.web.Answering;
 import dev.vatline.gateway.web.Inflow;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.UnsavedMessages;

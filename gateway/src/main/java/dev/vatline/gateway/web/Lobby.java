@@ -1,9 +1,5 @@
 package dev.vatline.gateway.web;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
@@ -12,8 +8,12 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

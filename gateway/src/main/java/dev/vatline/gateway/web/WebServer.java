@@ -1,6 +1,5 @@
 package dev.vatline.gateway.web;
 
-import java.util.concurrent.TimeUnit;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
 import io.netty.channel.Channel;
@@ -8,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,8 @@ public abstract class WebServer implements WebPort.Server {
 
     @Override
     public final void close() {
-        lobbies.thenCompose(all -> CompletableFuture.allOf(all.stream().map(Lobby::finish).toArray(CompletableFuture<?>[]::new)))
+        lobbies.thenCompose(all ->
+                        CompletableFuture.allOf(all.stream().map(Lobby::finish).toArray(CompletableFuture<?>[]::new)))
                 .orTimeout(FINISH_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     LOG.warn("The web port closes with requests unanswered");

@@ -2,12 +2,16 @@ package dev.vatline.log.raft;
 
 /** How well a replica would lead now, from best to worst. Only voluntary handovers heed it, and never an election. */
 public enum Fitness {
+    /** Its machine has lately run it without stalls. */
+    STEADY,
     USUAL,
     /** Its node is still warming the code that a leader runs. */
-    COLD;
+    COLD,
+    /** Its machine keeps stalling it. */
+    SLOW;
 
     /** Whether a leader should keep its place rather than give it to a replica that is like this. */
     public boolean isUnfitBeside(Fitness leader) {
-        return compareTo(USUAL) > 0 && compareTo(leader) > 0;
+        return this == SLOW ? leader == STEADY : this == COLD && leader.compareTo(COLD) < 0;
     }
 }

@@ -36,7 +36,8 @@ public final class Packets {
                         .number(epoch)
                         .number(matched)
                         .number(synced)
-                        .flag(readiness.canLead()).choice(readiness.fitness())
+                        .flag(readiness.canLead())
+                        .choice(readiness.fitness())
                         .number(readiness.mapVersion())
                         .number(readiness.token())
                         .number(readiness.syncMillis())
@@ -88,7 +89,8 @@ public final class Packets {
                         in.count(),
                         index(in),
                         index(in),
-                        new Readiness(in.flag(), in.choice(FITNESSES), in.number(), in.number(), in.amount(), in.amount()));
+                        new Readiness(
+                                in.flag(), in.choice(FITNESSES), in.number(), in.number(), in.amount(), in.amount()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case 3 -> new Canvass(in.count(), in.choice(Round.values()), LogPosition.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());

@@ -397,13 +397,20 @@ public final class Health {
         if (!seat.leaving().isEmpty()) {
             problems.add("%s is moving from %s to %s".formatted(group, names(seat.leaving()), names(seat.replicas())));
         }
-        seat.replicas().stream().map(this::node).filter(Objects::nonNull).forEach(node -> addProblem(seat, node, problems));
+        seat.replicas().stream()
+                .map(this::node)
+                .filter(Objects::nonNull)
+                .forEach(node -> addProblem(seat, node, problems));
     }
 
     private void addProblem(Seat seat, NodeReport node, List<String> problems) {
         String trouble = trouble(seat, node, lead(seat.kernel()));
         if (!trouble.isEmpty() || isWarming(seat, node)) {
-            problems.add("%s on %s %s".formatted(Charter.show(seat.kernel()), map.nameOf(node.node()), trouble.isEmpty() ? "is warming up" : trouble));
+            problems.add("%s on %s %s"
+                    .formatted(
+                            Charter.show(seat.kernel()),
+                            map.nameOf(node.node()),
+                            trouble.isEmpty() ? "is warming up" : trouble));
         }
     }
 

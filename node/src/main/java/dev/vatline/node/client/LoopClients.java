@@ -3,7 +3,6 @@ package dev.vatline.node.client;
 import dev.vatline.node.replica.Replicas;
 import dev.vatline.node.telemetry.Complaints;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.FromNode;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

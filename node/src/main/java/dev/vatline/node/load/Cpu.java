@@ -10,6 +10,11 @@ public interface Cpu {
     /** The processor time that the process has had. */
     long spentNanos();
 
+    /** Whether a process that had so much processor time in a period delayed its own threads, which says nothing about the machine. */
+    default boolean isSaturatedBy(long spentNanos, long periodNanos) {
+        return spentNanos > 0.75 * cores() * periodNanos;
+    }
+
     /** Does a little work that is the same on every node. */
     void doStandardWork();
 

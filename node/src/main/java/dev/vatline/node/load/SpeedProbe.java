@@ -1,5 +1,6 @@
 package dev.vatline.node.load;
 
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.platform.Loop;
 
 /**
@@ -16,11 +17,9 @@ public final class SpeedProbe {
 
     private static final long LATE_NANOS = 1_500_000;
 
-    /** A process that uses this much of its cores slows its own probes, so they say nothing about the machine. */
-    private static final double SATURATED = 0.75;
-
     private final Loop loop;
     private final Cpu cpu;
+    private final StallWatch stalls;
     private Speed last = Speed.UNKNOWN;
     private long sinceNanos;
     private long spentNanos;
@@ -34,7 +33,13 @@ public final class SpeedProbe {
     public SpeedProbe(Loop loop, Cpu cpu) {
         this.loop = loop;
         this.cpu = cpu;
+        stalls = new StallWatch(loop, cpu);
         sinceNanos = loop.steadyNanos();
+    }
+
+    /** Any loop may ask. */
+    public Fitness fitness() {
+        return stalls.fitness();
     }
 
     public void start() {
@@ -49,7 +54,7 @@ public final class SpeedProbe {
     public Speed take() {
         long nowNanos = loop.steadyNanos();
         long nowSpentNanos = cpu.spentNanos();
-        boolean isSaturated = nowSpentNanos - spentNanos > SATURATED * cpu.cores() * (nowNanos - sinceNanos);
+        boolean isSaturated = cpu.isSaturatedBy(nowSpentNanos - spentNanos, nowNanos - sinceNanos);
         Speed measured = new Speed(100 * lateProbes / (probes + 1), computeNanos);
         last = isSaturated ? last.best(measured) : measured;
         sinceNanos = nowNanos;
@@ -74,6 +79,7 @@ public final class SpeedProbe {
         long tookNanos = loop.steadyNanos() - startNanos;
         computeNanos = probes++ == 0 ? tookNanos : Math.min(computeNanos, tookNanos);
         lateProbes += startNanos - dueNanos > LATE_NANOS ? 1 : 0;
+        stalls.probed((startNanos - dueNanos) / 1_000_000);
         schedule();
     }
 }

@@ -1,29 +1,15 @@
 package dev.vatline.node.migration;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.vatline.base.Names;
-import dev.vatline.base.Rows;
-import dev.vatline.kernel.store.Space;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.diagnosis.TableKeys;
-import dev.vatline.runtime.host.Installation;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Vouches;
-import dev.vatline.values.Shapes;
-import dev.vatline.values.ValueReader;
-import dev.vatline.wire.Value;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Lists the programs that an earlier release deployed, and that this release would refuse. It loads each one's jar. */
 final class ProgramsCheck {

@@ -28,7 +28,9 @@ public record StoredPrograms(StoredGroup kernel) {
     /** The digest of the jar that each program runs in this kernel. */
     public Map<String, String> installed() {
         Map<String, String> digests = new LinkedHashMap<>();
-        keysOf("installed").forEach((program, key) -> digests.put(program, read(key, Installation.class).current()));
+        keysOf("installed")
+                .forEach((program, key) ->
+                        digests.put(program, read(key, Installation.class).current()));
         return digests;
     }
 
@@ -62,7 +64,8 @@ public record StoredPrograms(StoredGroup kernel) {
         for (byte[] key : kernel.rows().keys(from, to, Integer.MAX_VALUE)) {
             byte[] inObject = Arrays.copyOfRange(key, OWNER_BYTES, key.length);
             if (TableKeys.table(inObject).equals(table)) {
-                List<?> parts = TableKeys.parts(TableKeys.key(inObject), List.of("String")).orElseThrow();
+                List<?> parts = TableKeys.parts(TableKeys.key(inObject), List.of("String"))
+                        .orElseThrow();
                 keys.put((String) parts.getFirst(), key);
             }
         }

@@ -1,10 +1,10 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.node.warm.ScratchKernels;
-import dev.vatline.node.warm.Warmer;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.warm.ScratchKernels;
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.logging.VatLog;
@@ -24,7 +24,8 @@ public record KernelOpener(VatLog vatLog, Culprits culprits, Warmer warmer, Open
     public static KernelOpener of(VatRuntime runtime) {
         return new KernelOpener(
                 runtime.log(),
-                runtime.culprits(), new Warmer(runtime.cache(), ScratchKernels::rehearse),
+                runtime.culprits(),
+                new Warmer(runtime.cache(), ScratchKernels::rehearse),
                 (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(settings), settings));
     }
 

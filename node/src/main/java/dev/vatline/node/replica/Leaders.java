@@ -1,13 +1,14 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.node.warm.Warmer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.telemetry.Recorder;
+import dev.vatline.node.warm.Warmer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 
@@ -19,6 +20,9 @@ public interface Leaders {
     Settings settings();
 
     Warmer warmer();
+
+    /** Of this machine. */
+    Fitness fitness();
 
     /** Tells the keepers now what is {@linkplain KernelPasts#report reported} to them. */
     void checkIn();

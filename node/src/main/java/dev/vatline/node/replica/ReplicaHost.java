@@ -1,10 +1,7 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.log.raft.Fitness;
-import dev.vatline.node.warm.WarmUp;
-import dev.vatline.base.Rows;
-import java.util.Optional;
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Rows;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
@@ -13,6 +10,7 @@ import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
+import dev.vatline.log.raft.Fitness;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -32,6 +30,7 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.node.telemetry.Recorder;
+import dev.vatline.node.warm.WarmUp;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -41,6 +40,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -137,8 +137,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         history = new HistoryCheck(group, leaders.pasts());
         self = node.id();
         replica = open.apply(this);
-        warmUp = group == Charter.KEEPERS ? Optional.empty() : Optional.of(new WarmUp(loop, leaders.warmer(), replica, this::stored));
-        replica.wishes().setFitness(() -> isCold() ? Fitness.COLD : Fitness.USUAL);
+        warmUp = group == Charter.KEEPERS
+                ? Optional.empty()
+                : Optional.of(new WarmUp(loop, leaders.warmer(), replica, this::stored));
+        replica.wishes().setFitness(() -> isCold() ? Fitness.COLD : leaders.fitness());
     }
 
     public Capture capture() {

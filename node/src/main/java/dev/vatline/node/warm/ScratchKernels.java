@@ -1,6 +1,5 @@
 package dev.vatline.node.warm;
 
-import dev.vatline.values.NamesOnly;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
@@ -9,6 +8,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.values.NamesOnly;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.Order;
@@ -39,7 +39,8 @@ public final class ScratchKernels {
         var runtime = new VatRuntime(
                 Topology.fixed(Collections.nCopies(KERNELS, "scratch")), ScratchVat.class.getClassLoader());
         kernels = IntStream.range(0, KERNELS)
-                .mapToObj(id -> Kernel.open(id, new ScratchRows(), runtime.programs(Settings.DEFAULT), Settings.DEFAULT))
+                .mapToObj(
+                        id -> Kernel.open(id, new ScratchRows(), runtime.programs(Settings.DEFAULT), Settings.DEFAULT))
                 .toList();
         for (Kernel kernel : kernels) {
             kernel.setTime(nowMillis, nowMillis);
@@ -81,12 +82,17 @@ public final class ScratchKernels {
                 "",
                 ScratchVat.class.getName(),
                 Optional.empty(),
-                new Packed(Values.construction(Order.CONSTRUCTOR, List.of(true), NamesOnly.SCOPE).bytes(), List.of()),
+                new Packed(
+                        Values.construction(Order.CONSTRUCTOR, List.of(true), NamesOnly.SCOPE)
+                                .bytes(),
+                        List.of()),
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(0));
-        Act create = new Act.Send(Names.host(0), Values.message("create", List.of(order, false, ""), NamesOnly.SCOPE), Names.NONE);
-        kernel.clientConnected(1, new Principal("scratch", Grant.everything("scratch").encode()));
+        Act create = new Act.Send(
+                Names.host(0), Values.message("create", List.of(order, false, ""), NamesOnly.SCOPE), Names.NONE);
+        kernel.clientConnected(
+                1, new Principal("scratch", Grant.everything("scratch").encode()));
         kernel.receiveFromClient(
                 1,
                 FromClient.encode(List.of(

@@ -5,7 +5,6 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
-import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
@@ -45,7 +44,8 @@ final class ScratchVat extends Durable<ScratchSteps> implements ScratchAccount, 
         Promise<Long> doubtful = far.next().deposit(new Entry(id, id % 8, "refused when empty"));
         after(doubtful).note(doubtful);
         List<Promise<Long>> results = List.of(held, chained, passed);
-        after(results).round(id + CHAINS, Promise.of(near).get(), Promise.of(far).get(), results);
+        after(results)
+                .round(id + CHAINS, Promise.of(near).get(), Promise.of(far).get(), results);
     }
 
     @Override
@@ -99,6 +99,9 @@ final class ScratchVat extends Durable<ScratchSteps> implements ScratchAccount, 
 
     private static ScratchAccount createOn(int kernel) {
         return directory()
-                .create("scratch" + kernel, ScratchAccount.class, Blueprint.of(ScratchVat.class, false).onKernel(kernel));
+                .create(
+                        "scratch" + kernel,
+                        ScratchAccount.class,
+                        Blueprint.of(ScratchVat.class, false).onKernel(kernel));
     }
 }

@@ -1,6 +1,5 @@
 package dev.vatline.node.warm;
 
-import java.util.NoSuchElementException;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
 import dev.vatline.log.Replica;
@@ -10,6 +9,7 @@ import dev.vatline.node.migration.StoredPrograms;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.ValueException;
 import java.util.HashSet;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -81,7 +81,9 @@ public final class WarmUp {
         if (stage == Stage.JOINING) {
             join(replica.status());
         }
-        if (stage == Stage.WARMING && !warmer.isRehearsing() && digests.stream().noneMatch(warmer.programs::isLoading)) {
+        if (stage == Stage.WARMING
+                && !warmer.isRehearsing()
+                && digests.stream().noneMatch(warmer.programs::isLoading)) {
             stage = Stage.WARM;
         }
     }

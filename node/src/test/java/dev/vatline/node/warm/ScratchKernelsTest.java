@@ -23,7 +23,8 @@ class ScratchKernelsTest {
         assertThat(states).hasSizeGreaterThan(4);
         assertThat(scratch.censuses()).allSatisfy(census -> {
             assertThat(census.vats()).isOne();
-            assertThat(census.failures() + census.parkedTurns() + census.anomalies()).isZero();
+            assertThat(census.failures() + census.parkedTurns() + census.anomalies())
+                    .isZero();
             assertThat(census.promiseEntries() + census.continuations()).isLessThan(500);
         });
     }

@@ -1,8 +1,8 @@
 package dev.vatline.platform.wire;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 
 /**

@@ -21,6 +21,7 @@ public final class SimulatedProcess {
     private long wallOffsetMillis;
     private long skippedMillis;
     private Processor processor;
+    private int resumptions;
     private boolean paused;
     private boolean dead;
     private @Nullable Loop running;
@@ -53,7 +54,17 @@ public final class SimulatedProcess {
         paused = true;
     }
 
+    /** Pauses and runs by turns, each for this long, until {@link #resume}. */
+    public void stutter(long spellNanos) {
+        pause();
+        unlessResumed(spellNanos, () -> {
+            resume();
+            unlessResumed(spellNanos, () -> stutter(spellNanos));
+        });
+    }
+
     public void resume() {
+        resumptions++;
         paused = false;
         timeline.after(0, this::runWaiting);
     }
@@ -89,6 +100,15 @@ public final class SimulatedProcess {
         } catch (Death death) {
             kill();
         }
+    }
+
+    private void unlessResumed(long delayNanos, Runnable event) {
+        int before = resumptions;
+        timeline.after(delayNanos, () -> {
+            if (resumptions == before && !dead) {
+                event.run();
+            }
+        });
     }
 
     private void after(long delayNanos, Runnable task) {

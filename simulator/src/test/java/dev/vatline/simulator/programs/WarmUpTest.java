@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
     private static final Duration PROMPT = Duration.ofMillis(300);
 
-    private final World world = World.plan().regions("east").loadTime(Duration.ofSeconds(5)).start();
+    private final World world =
+            World.plan().regions("east").loadTime(Duration.ofSeconds(5)).start();
     private final Client client = world.client("east");
     private Till till;
     private long total;
@@ -28,7 +29,8 @@ class WarmUpTest {
     @BeforeEach
     void deploy() {
         client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
-        till = client.await(client.create("a", Till.class, Blueprint.of("Shop").fromProgram("shop").onKernel(0)));
+        till = client.await(client.create(
+                "a", Till.class, Blueprint.of("Shop").fromProgram("shop").onKernel(0)));
     }
 
     @Test
@@ -46,7 +48,8 @@ class WarmUpTest {
         world.leaderOf(0).crash();
         world.run(Duration.ofSeconds(1));
         assertThat(world.nodes())
-                .anyMatch(node -> node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
+                .anyMatch(node ->
+                        node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
     }
 
     @Test
@@ -93,6 +96,8 @@ class WarmUpTest {
     }
 
     private List<String> problems() {
-        return new Health((AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()))).problems();
+        return new Health(
+                        (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status())))
+                .problems();
     }
 }

@@ -1,0 +1,92 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** How soon a leader that is silent or slow is replaced, and when it is not. Times here are simulated, so they are exact. */
+class SilenceTest {
+    private final World world = World.plan().regions("east").start();
+
+    @Test
+    void aPausedLeaderCostsItsCallersAndClientsUnderHalfASecond() {
+        assertThat(worstCallAfter(SimulatedNode::pause)).isLessThan(Duration.ofMillis(450));
+    }
+
+    @Test
+    void aLeaderThatLosesPowerCostsUnderHalfASecond() {
+        assertThat(worstCallAfter(SimulatedNode::losePower)).isLessThan(Duration.ofMillis(450));
+    }
+
+    @Test
+    void aKilledLeaderCostsAboutATenthOfASecond() {
+        assertThat(worstCallAfter(SimulatedNode::crash)).isLessThan(Duration.ofMillis(120));
+    }
+
+    @Test
+    void pausesThatGrowLongerCauseNoElection() {
+        Traffic traffic = new Traffic(world);
+        List<Integer> terms = terms();
+        SimulatedNode node = world.leaderOf(0);
+        for (int millis = 150; millis < 700; millis += 10) {
+            node.pause();
+            world.run(Duration.ofMillis(millis));
+            node.resume();
+            world.run(Duration.ofMillis(500));
+        }
+        traffic.finish();
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    @Test
+    void aLeaderAtHalfSpeedHandsOverWithinTwoSecondsAndLeadsAgainOnlyWhenItIsWell() {
+        world.run(Duration.ofSeconds(10));
+        Traffic traffic = new Traffic(world);
+        SimulatedNode node = world.leaderOf(0);
+        node.stutter(Duration.ofMillis(10));
+        for (int look = 0; look < 10; look++) {
+            world.run(Duration.ofSeconds(2));
+            assertThat(world.leaderOf(0)).isNotEqualTo(node);
+        }
+        node.resume();
+        traffic.finish();
+        new Operator(world, "east").awaitHealthy();
+    }
+
+    @Test
+    void nodesThatAreAllSlowKeepTheirLeads() {
+        world.run(Duration.ofSeconds(15));
+        List<Integer> terms = terms();
+        world.nodes().forEach(node -> node.stutter(Duration.ofMillis(10)));
+        world.run(Duration.ofSeconds(30));
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    private static Duration worstCallAfter(Consumer<SimulatedNode> fault) {
+        Duration worst = Duration.ZERO;
+        for (int seed = 0; seed < 6; seed++) {
+            World struck = World.plan().regions("east").seed(seed).start();
+            Traffic traffic = new Traffic(struck);
+            struck.run(Duration.ofMillis(struck.random().nextInt(500)));
+            fault.accept(struck.leaderOf(seed % 3));
+            struck.run(Duration.ofSeconds(2));
+            traffic.finish();
+            worst = Collections.max(List.of(worst, traffic.takeWorst()));
+        }
+        return worst;
+    }
+
+    private List<Integer> terms() {
+        return world.nodes().stream()
+                .flatMap(node -> node.replicas().stream())
+                .map(ReplicaReport::term)
+                .toList();
+    }
+}
