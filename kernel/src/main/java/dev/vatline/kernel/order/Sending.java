@@ -102,6 +102,12 @@ public final class Sending {
         places.resolve(promise, replies.resolution(vat, packing.follow(vat, new Outcome.Reference(original))), false);
     }
 
+    /** Makes a promise that is resolved to a value with no references. */
+    public void makeSettled(long vat, long promise, Value value) {
+        makePlace(vat, promise, Names.NONE);
+        places.resolve(promise, replies.resolution(vat, packing.follow(vat, new Outcome.Data(value))), false);
+    }
+
     /**
      * Tells a vat the outcome of its promise that is resolved to {@code original}, if the promises in that one's value have
      * settled to more than the answer could hold. The vat has them all already.

@@ -1,8 +1,9 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Leaps;
@@ -10,14 +11,14 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Heap;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A session's idempotency keys. Each has a row with its first request's incarnation, fingerprint and result. */
+/** A session's idempotency keys. Each is kept for a lifetime after its result has settled, or after its last repeat if that was later. */
 public final class IdempotencyKeys {
     private static final Outcome.Failure REUSED = new Outcome.Failure(
             Outcome.Certainty.NOT_RUN, "KeyReused", "this key was used for a different request", "kernel");
@@ -28,63 +29,117 @@ public final class IdempotencyKeys {
                     + " or an earlier release saved the key",
             "kernel");
 
-    /** @param fingerprint null if the key answers any request, as those of the first release do */
-    record First(long result, long incarnation, @Nullable Fingerprint fingerprint) {}
-
     private final KeyExpiry expiry;
     private final WaitingKeys waiting;
     private final Heap heap;
     private final Sending sending;
+    private final CLists clists;
+    private final Continuations continuations;
+    private final Store store;
 
     public IdempotencyKeys(
             Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
-        expiry = new KeyExpiry(store, leaps, heap, continuations, protocol.clists, settings.idempotencyMillis());
+        expiry = new KeyExpiry(store, leaps, heap, continuations, settings.idempotencyMillis());
         waiting = new WaitingKeys(heap, protocol);
         this.heap = heap;
         sending = protocol.sending;
+        clists = protocol.clists;
+        this.continuations = continuations;
+        this.store = store;
     }
 
     @Nullable
-    First find(Session session, String key) {
+    SavedKey find(Session session, String key) {
         Value row = heap.row(session.id, SessionRows.key(SessionRows.ONCE, key));
-        return row == null ? null : Decoder.whole(row.bytes(), in -> read(session.id, row.references(), in));
+        return row == null ? null : read(session.id, row);
     }
 
-    private First read(long session, long[] names, Decoder in) {
-        long incarnation = in.number();
-        Fingerprint fingerprint = names.length == 1
-                ? in.optional(Fingerprint::read)
-                : waiting.fingerprint(session, Arrays.copyOfRange(names, 1, names.length), in);
-        return new First(names[0], incarnation, fingerprint);
+    private SavedKey read(long session, Value row) {
+        return WaitingKeys.owns(row) ? waiting.read(session, row) : SavedKey.read(row);
     }
 
     void remember(Session session, FromClient.Once once) {
-        Encoder out = new Encoder().number(session.incarnation).optional(once.fingerprint(), Fingerprint::write);
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
-        heap.put(session.id, session.id, key, new Value(out.finish(), new long[] {once.result()}));
-        expiry.start(session.id, key, once.result());
+        Value row = new SavedKey(
+                        session.incarnation,
+                        once.fingerprint(),
+                        SessionRows.mentioning(once.result()),
+                        SavedKey.WAITING)
+                .toRow();
+        heap.put(session.id, session.id, key, row);
+        await(session.id, key, row);
     }
 
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
-    Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, First first) {
-        expiry.renew(session.id, once.key());
+    Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, SavedKey first) {
+        if (!first.isWaiting()) {
+            begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
+        }
         Fingerprint later = once.fingerprint();
-        Fingerprint earlier = first.fingerprint == null ? later : first.fingerprint;
-        boolean hasOtherOwn = first.incarnation == session.incarnation && earlier.own() != later.own();
+        Fingerprint earlier = first.fingerprint() == null ? later : first.fingerprint();
+        boolean hasOtherOwn = first.incarnation() == session.incarnation && earlier.own() != later.own();
         if (hasOtherOwn || earlier.hash() != later.hash()) {
             return earlier.isExact() && later.isExact() ? REUSED : MAYBE_REUSED;
         }
-        sending.makeAlias(session.id, once.result(), first.result);
-        sending.settleIfGrown(session.id, once.result(), first.result);
+        if (first.promise() == Names.NONE) {
+            sending.makeSettled(session.id, once.result(), first.result());
+        } else {
+            sending.makeAlias(session.id, once.result(), first.promise());
+            sending.settleIfGrown(session.id, once.result(), first.promise());
+        }
         return null;
     }
 
     /** Runs a step that a key saved. */
     void resume(long session, Continuation step) {
-        if (step.message.references().length == 0) {
-            expiry.resume(session, step.message.bytes());
-        } else {
+        byte[] message = step.message.bytes();
+        if (step.message.references().length > 0) {
             waiting.resume(session, step.message);
+        } else if (message[0] == SessionRows.SWEEP) {
+            expiry.resume(session, message);
+        } else {
+            // Before format 4 each key had a timer too. When that rings, its key begins a last lifetime in today's
+            // form.
+            byte[] key = message.clone();
+            key[0] = SessionRows.ONCE;
+            Value row = heap.row(session, key);
+            if (row != null) {
+                await(session, key, row);
+            }
         }
+    }
+
+    /** Begins a waiting key's lifetime, now or once the promises in its row have settled. */
+    private void await(long session, byte[] key, Value row) {
+        for (long name : row.references()) {
+            Entry entry = clists.peek(session, name);
+            if (entry != null && entry.isUnresolved()) {
+                Value message = new Value(key, Value.EMPTY.references());
+                continuations.add(
+                        session,
+                        new Act.Await(
+                                store.fresh(Names.Kind.RECORD),
+                                Names.NONE,
+                                message,
+                                new long[] {name},
+                                1,
+                                Act.Await.NEVER),
+                        null);
+                return;
+            }
+        }
+        begin(session, key, read(session, row));
+    }
+
+    private void begin(long session, byte[] key, SavedKey saved) {
+        byte[] plain =
+                saved.promise() == Names.NONE ? null : KeySweep.plainBytes(clists.outcome(session, saved.promise()));
+        Value result = plain == null ? saved.result() : new Value(plain, Value.EMPTY.references());
+        heap.put(
+                session,
+                session,
+                key,
+                new SavedKey(saved.incarnation(), saved.fingerprint(), result, store.timeMillis()).toRow());
+        expiry.begin(session);
     }
 }

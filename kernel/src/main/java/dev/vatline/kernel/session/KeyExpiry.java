@@ -3,76 +3,71 @@ package dev.vatline.kernel.session;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.order.CLists;
-import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.store.Leaps;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Heap;
-import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
+import java.util.Arrays;
+import java.util.List;
 
-/**
- * Forgets an idempotency key a lifetime after its result has settled, or after its last repeat if that was later. Each key has
- * one saved step, whose message is the key of the row to look at next.
- */
-record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuations, CLists clists, long lifetimeMillis) {
-    /** @param once the key of its row */
-    void start(long session, byte[] once, long result) {
-        Entry entry = clists.peek(session, result);
-        if (entry != null && entry.isUnresolved()) {
-            Value message = new Value(once, Value.EMPTY.references());
-            long id = store.fresh(Names.Kind.RECORD);
-            continuations.add(
-                    session, new Act.Await(id, Names.NONE, message, new long[] {result}, 1, Act.Await.NEVER), null);
-        } else {
-            set(session, as(SessionRows.REPEATED, once), lifetimeMillis);
+/** Forgets a session's idempotency keys once their lifetimes are over. While it has any, one saved step goes over them in {@linkplain KeySweep passes}. */
+record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuations, long lifetimeMillis) {
+    /** The key of a row that is there while the session has that step. */
+    private static final byte[] SWEEPING = {SessionRows.SWEEP};
+
+    private static final byte[] FIRST_KEY = {SessionRows.ONCE};
+    private static final byte[] PAST_KEYS = {SessionRows.REPEATED + 1};
+
+    /** A key's lifetime has just begun. */
+    void begin(long session) {
+        if (heap.row(session, SWEEPING) == null) {
+            heap.put(session, session, SWEEPING, Value.EMPTY);
+            schedule(session, lifetimeMillis, FIRST_KEY, KeySweep.START);
         }
     }
 
-    void renew(long session, String key) {
-        Value now = new Value(new Encoder().number(store.timeMillis()).finish(), Value.EMPTY.references());
-        heap.put(session, session, SessionRows.key(SessionRows.REPEATED, key), now);
-    }
-
-    /** A timer of format 1 or 2 names the first row too, and was set when the request came. */
-    void resume(long session, byte[] row) {
-        if (row[0] == SessionRows.REPEATED) {
-            expire(session, row);
-            return;
-        }
-        Value first = heap.row(session, row);
-        if (first != null) {
-            start(session, row, first.references()[0]);
-        }
-    }
-
-    private void expire(long session, byte[] repeated) {
-        Value last = heap.row(session, repeated);
-        if (last != null) {
-            heap.put(session, session, repeated, null);
-            long leftMillis = leaps.remainingMillis(Decoder.whole(last.bytes(), Decoder::number), lifetimeMillis);
-            if (leftMillis > 0) {
-                set(session, repeated, leftMillis);
-                return;
+    /** Runs the step, on one page of keys. */
+    void resume(long session, byte[] message) {
+        Decoder in = new Decoder(message);
+        var _ = in.tag();
+        List<Delivery.SavedRow> page = heap.rows(session, in.bytes(), PAST_KEYS, KeySweep.PAGE_KEYS, false);
+        KeySweep sweep = new KeySweep(in.number(), in.number());
+        for (Delivery.SavedRow row : page) {
+            SavedKey key = row.key()[0] == SessionRows.ONCE && !WaitingKeys.owns(row.value())
+                    ? SavedKey.read(row.value())
+                    : null;
+            boolean hasBegun = key != null && !key.isWaiting();
+            if (key != null && hasBegun && leaps.remainingMillis(key.sinceMillis(), lifetimeMillis) > 0) {
+                sweep = sweep.leaving(key.sinceMillis());
+            } else if (hasBegun || row.key()[0] == SessionRows.REPEATED) {
+                heap.remove(session, session, row);
             }
         }
-        heap.put(session, session, as(SessionRows.ONCE, repeated), null);
+        if (page.size() == KeySweep.PAGE_KEYS) {
+            byte[] last = page.getLast().key();
+            schedule(session, 0, Arrays.copyOf(last, last.length + 1), sweep);
+        } else if (heap.rows(session, FIRST_KEY, PAST_KEYS, 1, false).isEmpty()) {
+            heap.put(session, session, SWEEPING, null);
+        } else {
+            schedule(session, sweep.pauseMillis(store.timeMillis(), lifetimeMillis), FIRST_KEY, KeySweep.START);
+        }
     }
 
-    private void set(long session, byte[] row, long afterMillis) {
+    private void schedule(long session, long afterMillis, byte[] from, KeySweep sweep) {
+        byte[] message = new Encoder()
+                .tag(SessionRows.SWEEP)
+                .bytes(from)
+                .number(sweep.oldestMillis())
+                .number(sweep.newestMillis())
+                .finish();
         long[] none = Value.EMPTY.references();
         continuations.keep(
                 session,
                 store.fresh(Names.Kind.RECORD),
                 new Continuation(
-                        Names.NONE, new Value(row, none), none, store.timeMillis() + afterMillis, null, false));
-    }
-
-    private static byte[] as(byte kind, byte[] row) {
-        byte[] other = row.clone();
-        other[0] = kind;
-        return other;
+                        Names.NONE, new Value(message, none), none, store.timeMillis() + afterMillis, null, false));
     }
 }

@@ -23,7 +23,7 @@ import dev.vatline.wire.Trace;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -115,7 +115,7 @@ public final class Requests {
         if (breach == null && once != null) {
             breach = check(once, request.acts());
         }
-        IdempotencyKeys.First first = once == null ? null : keys.find(session, once.key());
+        SavedKey first = once == null ? null : keys.find(session, once.key());
         if (once != null && first != null) {
             breach = breach == null ? keys.repeat(session, once, first) : breach.asUnknown();
         }
@@ -210,11 +210,16 @@ public final class Requests {
         if (once.key().length() > Limits.KEY_BYTES) {
             return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
         }
-        boolean isMade =
-                acts.stream().flatMapToLong(act -> Arrays.stream(made(act))).anyMatch(name -> name == once.result());
-        List<Act> counts = acts.stream()
-                .filter(act -> act instanceof Act.Keep || act instanceof Act.Release)
-                .toList();
+        boolean isMade = false;
+        List<Act> counts = new ArrayList<>(1);
+        for (Act act : acts) {
+            for (long name : made(act)) {
+                isMade |= name == once.result();
+            }
+            if (act instanceof Act.Keep || act instanceof Act.Release) {
+                counts.add(act);
+            }
+        }
         return isMade && Names.isPromise(once.result()) && counts.equals(List.of(new Act.Keep(once.result())))
                 ? null
                 : Errors.illegalAct("an idempotent request must make its result, and keep that and nothing else");

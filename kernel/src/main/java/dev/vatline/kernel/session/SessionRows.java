@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record SessionRows(Heap heap, Protocol protocol) {
     private static final byte LABEL = 1;
     static final byte ONCE = 2;
+    /** When a key of format 3 was last repeated. Such rows are only removed. */
     static final byte REPEATED = 3;
+
     static final byte UNCLAIMED = 4;
     static final byte CLAIMED = 5;
 
@@ -23,6 +25,7 @@ public record SessionRows(Heap heap, Protocol protocol) {
     static final byte DETOUR = 6;
 
     private static final byte[] WHEN_ENDED = {7};
+    static final byte SWEEP = 8;
 
     void publish(Session session, String label, long object) {
         heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));
@@ -70,7 +73,7 @@ public record SessionRows(Heap heap, Protocol protocol) {
         return heap.removeRows(session.id, session.id);
     }
 
-    private static Value mentioning(long name) {
+    static Value mentioning(long name) {
         return new Value(Value.EMPTY.bytes(), new long[] {name});
     }
 

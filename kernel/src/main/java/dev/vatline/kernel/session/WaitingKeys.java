@@ -16,14 +16,24 @@ import org.jspecify.annotations.Nullable;
  * may settle at any later time. Nothing makes such rows or steps now.
  */
 record WaitingKeys(Heap heap, Protocol protocol) {
-    /**
-     * Reads the fingerprint of a key whose first request had these promises. Until all have settled it matches nothing, since a
-     * repeat could be neither compared nor followed in order.
-     */
-    Fingerprint fingerprint(long session, long[] promises, Decoder in) {
-        long hash = readSum(session, in);
-        boolean isComplete = Arrays.stream(promises).allMatch(promise -> outcome(session, promise) != null);
-        return new Fingerprint(isComplete ? hash : 0, 0, false);
+    /** Whether a key's row is of that kind. It has its result, and then those promises. */
+    static boolean owns(Value row) {
+        return row.references().length > 1;
+    }
+
+    /** Until all the promises have settled it matches nothing, since a repeat could be neither compared nor followed in order. */
+    SavedKey read(long session, Value row) {
+        boolean isComplete =
+                Arrays.stream(row.references()).skip(1).allMatch(promise -> outcome(session, promise) != null);
+        return Decoder.whole(row.bytes(), in -> {
+            long incarnation = in.number();
+            long hash = readSum(session, in);
+            return new SavedKey(
+                    incarnation,
+                    new Fingerprint(isComplete ? hash : 0, 0, false),
+                    SessionRows.mentioning(row.references()[0]),
+                    SavedKey.WAITING);
+        });
     }
 
     /** Runs a saved step, whose promises have settled. */

@@ -33,6 +33,9 @@ public final class Heap {
     private final Exports exports;
     private final Table<Value> states;
     private final RecentRows recent;
+    /** The whole key that was last looked for in vain, unless a row has been stored since. It is often the next to be put. */
+    private byte @Nullable [] lastAbsent;
+
     private final MoveTables moves;
 
     /** The keys of the rows that vats have changed since the last seal, while they are being copied. */
@@ -102,11 +105,20 @@ public final class Heap {
 
     /** Saves a row, or deletes it if {@code row} is null. */
     public void put(long vat, long owner, byte[] key, @Nullable Value row) {
-        byte[] whole = key(owner, key);
+        replace(vat, owner, key(owner, key), null, row);
+    }
+
+    /** Deletes a row that has just been read. */
+    public void remove(long vat, long owner, Delivery.SavedRow row) {
+        replace(vat, owner, key(owner, row.key()), row.value(), null);
+    }
+
+    /** @param known the present row, or null if it has not been read */
+    private void replace(long vat, long owner, byte[] whole, @Nullable Value known, @Nullable Value row) {
         RowHistory history = exports.rowHistory(owner);
         exports.noteRow(owner, history, row);
         boolean isFetched = history.needsOldRow(row) || store.savedSizes.needsOldRow(vat, whole);
-        Value old = isFetched ? row(whole) : null;
+        Value old = !isFetched ? null : known == null ? row(whole) : known;
         boolean isAbsent = isFetched && old == null;
         clists.replace(vat, owner, old, row);
         if (moves.isBeingCopied(vat)) {
@@ -119,6 +131,7 @@ public final class Heap {
         }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {
+            lastAbsent = null;
             byte[] bytes = store.encode(row, Value::write);
             recent.put(whole, bytes);
             if (isAbsent) {
@@ -140,6 +153,7 @@ public final class Heap {
         } else {
             store.savedSizes.objectRowChangedUnread(vat);
         }
+        lastAbsent = null;
         recent.put(whole, null);
         if (bytes == null) {
             store.rowsToChange().delete(whole);
@@ -179,9 +193,13 @@ public final class Heap {
     }
 
     private @Nullable Value row(byte[] whole) {
+        if (Arrays.equals(whole, lastAbsent)) {
+            return null;
+        }
         Value row = recent.get(whole);
         byte[] bytes = row == null ? store.rows().get(whole) : null;
         if (bytes == null) {
+            lastAbsent = row == null ? whole : lastAbsent;
             return row;
         }
         recent.put(whole, bytes);

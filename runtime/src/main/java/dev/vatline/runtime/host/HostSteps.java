@@ -11,6 +11,7 @@ interface HostSteps
                 Steps.OfAdopting,
                 Steps.OfSessionNames,
                 Steps.OfKeyedCalls,
+                Steps.OfAnsweredKeys,
                 Steps.OfShownReferences,
                 Steps.OfTickets,
                 Steps.OfLoading,

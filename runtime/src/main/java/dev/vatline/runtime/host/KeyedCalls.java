@@ -7,11 +7,13 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.SettledValues;
+import dev.vatline.kernel.session.KeySweep;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.FrontDesk.Keyed;
@@ -29,10 +31,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One host's part of the idempotency keys that belong to no session: those that hash to it.
  *
+ * @param firsts the keys whose calls have not ended, or have ended with more than a plain value
  * @param failuresShown for each key whose call has failed: whether a caller has been given that
  */
 public record KeyedCalls(
-        Table<Key, First> firsts, Table<Key, Boolean> failuresShown, LostKeys lost, ShownReferences shown, Hosts hosts)
+        Table<Key, First> firsts,
+        Table<Key, Boolean> failuresShown,
+        AnsweredKeys answered,
+        LostKeys lost,
+        ShownReferences shown,
+        Hosts hosts)
         implements Calls.OfKeyedCalls, Steps.OfKeyedCalls {
     public static final int KEY_CHARS = 255;
 
@@ -67,6 +75,14 @@ public record KeyedCalls(
 
     @Override
     public Promise<Keyed> callUnlessKnown(Key key, String fingerprint, Remote target, List<Packed> messages) {
+        AnsweredKeys.Answer answer = answered.find(key);
+        if (answer != null && answer.isFor(digests(fingerprint))) {
+            hosts.after(target).lookedUpAgain();
+            NameHandle result = hosts.scope().settled(new Outcome.Data(answer.result()));
+            return Promise.of(new Keyed(Optional.empty(), References.promise(result, Scalar.ANY), Optional.empty()));
+        } else if (answer != null) {
+            throw new KeyReused(key.key);
+        }
         First first = firsts.get(key);
         if (first == null) {
             Refusal refusal = lost.refusalOfKey(key.key);
@@ -85,13 +101,13 @@ public record KeyedCalls(
 
     @Override
     public Promise<Keyed> refuseKey(Key key, String vat) {
-        Refusal refusal = firsts.containsKey(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key.key());
+        Refusal refusal = isKnown(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key.key());
         return Promise.failed(refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal);
     }
 
     @Override
     public Promise<Boolean> mayHaveHad(Key key) {
-        return Promise.of(firsts.containsKey(key) || lost.refusalOfKey(key.key()) != null);
+        return Promise.of(isKnown(key) || lost.refusalOfKey(key.key()) != null);
     }
 
     @Override
@@ -103,6 +119,15 @@ public record KeyedCalls(
     @Override
     public void keyAnswered(Key key) {
         First first = firsts.get(key);
+        byte[] plain = first == null
+                ? null
+                : KeySweep.plainBytes(hosts.scope().delivery().settled(hosts.nameOf(first.result)));
+        if (first != null && plain != null) {
+            firsts.remove(key);
+            failuresShown.remove(key);
+            answered.add(key, digests(first.fingerprint), plain);
+            return;
+        }
         if (first != null && !first.result().succeeded() && !failuresShown.containsKey(key)) {
             failuresShown.put(key, false);
         }
@@ -144,6 +169,10 @@ public record KeyedCalls(
                 new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details()));
     }
 
+    private boolean isKnown(Key key) {
+        return firsts.containsKey(key) || answered.find(key) != null;
+    }
+
     private Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
         TurnScope scope = hosts.scope();
         NameHandle start = scope.call(
@@ -153,9 +182,7 @@ public record KeyedCalls(
             last = scope.call(last, message.unpack(scope));
         }
         First first = new First(
-                fingerprint,
-                References.promise(last, Object.class),
-                Optional.of(References.promise(start, Object.class)));
+                fingerprint, References.promise(last, Scalar.ANY), Optional.of(References.promise(start, Scalar.ANY)));
         firsts.put(key, first);
         hosts.after(first.result).keyAnswered(key);
         return new Keyed(first.start, first.result, Optional.empty());
@@ -167,7 +194,7 @@ public record KeyedCalls(
         List<Long> names = Arrays.stream(result.references()).boxed().toList();
         return new Keyed(
                 Optional.empty(),
-                References.promise(kept, Object.class),
+                References.promise(kept, Scalar.ANY),
                 Optional.of(new FrontDesk.Unheld(result.bytes(), names)));
     }
 
@@ -187,7 +214,7 @@ public record KeyedCalls(
         Map<String, Remote> light = new LinkedHashMap<>();
         List<Map<String, Remote>> lots = new ArrayList<>(List.of(light));
         for (long name : Arrays.stream(value.references()).distinct().toArray()) {
-            Remote reference = References.promise(scope.handle(name), Object.class);
+            Remote reference = References.promise(scope.handle(name), Scalar.ANY);
             if (Names.isPromise(name) && scope.delivery().settled(name) instanceof Outcome.Data) {
                 lots.add(Map.of(Names.show(name), reference));
             } else if (Names.kind(name) != Names.Kind.RESOLVER) {

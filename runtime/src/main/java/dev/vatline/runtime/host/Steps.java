@@ -1,8 +1,10 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.kernel.session.KeySweep;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.DeployOptions;
@@ -89,6 +91,10 @@ interface Steps {
     interface OfSessionNames {
         /** Waiting for this keeps an abandoned kernel's failure off the operator's list. Nothing is left to open or free there. */
         void sessionNoted();
+    }
+
+    interface OfAnsweredKeys {
+        void sweepKeys(Cursor rest, KeySweep soFar);
     }
 
     interface OfKeyedCalls {

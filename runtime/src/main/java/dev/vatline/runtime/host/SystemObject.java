@@ -18,32 +18,34 @@ import java.util.Set;
 
 /** The program of every kernel's system vat. It has the tables, and each of its methods is in the part that does that job. */
 public final class SystemObject extends Durable<HostSteps> implements TurnRunner.InParts {
-    private final Table<String, Shard.Listing> vats = table();
-    private final Table<SessionNames.Name, Integer> sessions = table();
-    private final Table<SessionNames.Name, Long> sessionClaims = table();
-    private final Table<String, Integer> sessionsByHolder = table();
-    private final Table<String, Instant> sessionsCountedSince = table();
-    private final Table<String, Registry.Registration> programs = table();
-    private final Table<String, Schema> schemas = table();
-    private final Table<String, byte[]> jars = table();
-    private final Table<String, Installation> installed = table();
-    private final Table<String, Promise<Void>> fetching = table();
-    private final Table<String, Promise<Void>> gates = table();
-    private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
-    private final Table<String, Remote> queues = table();
-    private final Table<String, Promise<Directory.Entry>> moves = table();
-    private final Table<String, Promise<Void>> ends = table();
-    private final Table<String, String> neighbours = table();
-    private final Table<Long, Tickets.Unused> tickets = table();
-    private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
-    private final Table<String, Set<String>> inheritedDoubts = table();
-    private final Table<String, Schema> histories = table();
-    private final Table<HostAuditLog.Key, AuditEntry> auditLog = table();
-    private final Table<Integer, Instant> lostKeys = table();
-    private final Table<String, Long> changesSent = table();
-    private final Table<KeyedCalls.Key, Boolean> failuresShown = table();
-    private final Table<String, AdoptedClasses> adopters = table();
-    private final Table<String, Set<String>> judgedJars = table();
+    // These are not final, since each turn would then have to set them by reflection.
+    private Table<String, Shard.Listing> vats = table();
+    private Table<SessionNames.Name, Integer> sessions = table();
+    private Table<SessionNames.Name, Long> sessionClaims = table();
+    private Table<String, Integer> sessionsByHolder = table();
+    private Table<String, Instant> sessionsCountedSince = table();
+    private Table<String, Registry.Registration> programs = table();
+    private Table<String, Schema> schemas = table();
+    private Table<String, byte[]> jars = table();
+    private Table<String, Installation> installed = table();
+    private Table<String, Promise<Void>> fetching = table();
+    private Table<String, Promise<Void>> gates = table();
+    private Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
+    private Table<String, Remote> queues = table();
+    private Table<String, Promise<Directory.Entry>> moves = table();
+    private Table<String, Promise<Void>> ends = table();
+    private Table<String, String> neighbours = table();
+    private Table<Long, Tickets.Unused> tickets = table();
+    private Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
+    private Table<String, Set<String>> inheritedDoubts = table();
+    private Table<String, Schema> histories = table();
+    private Table<HostAuditLog.Key, AuditEntry> auditLog = table();
+    private Table<Integer, Instant> lostKeys = table();
+    private Table<String, Long> changesSent = table();
+    private Table<KeyedCalls.Key, Boolean> failuresShown = table();
+    private Table<String, AdoptedClasses> adopters = table();
+    private Table<KeyedCalls.Key, byte[]> keys = table();
+    private Table<String, Set<String>> judgedJars = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -67,6 +69,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var audit = new HostAuditLog(auditLog);
         var references = new ShownReferences(shown, hosts);
         var unused = new Tickets(tickets, hosts);
+        var answered = new AnsweredKeys(keys, hosts);
         var lost = new LostKeys(lostKeys, hosts);
         var shard = new Shard(vats, queues, moves, ends, neighbours, hosts);
         var loading = new Loading(gates, cache, hosts);
@@ -79,7 +82,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,
                 builder,
-                new KeyedCalls(keyedCalls, failuresShown, lost, references, hosts),
+                new KeyedCalls(keyedCalls, failuresShown, answered, lost, references, hosts),
                 new SessionNames(sessions, sessionClaims, sessionsByHolder, sessionsCountedSince, lost, hosts),
                 new Neighbours(shard),
                 new Relocation(shard, hosts),
@@ -92,6 +95,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 loading,
                 adopting,
                 past,
-                registry);
+                registry,
+                answered);
     }
 }

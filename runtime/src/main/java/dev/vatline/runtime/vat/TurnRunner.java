@@ -83,7 +83,7 @@ public final class TurnRunner {
             object.restore(object.type().zeros(), scope);
             object.exportParts(RemoteType.of(remote));
             H host = type.cast(object.instance());
-            return deliver(object, SavedState.write(object, code, scope), method -> parts.apply(host, method));
+            return deliver(object, null, method -> parts.apply(host, method));
         });
     }
 
@@ -118,7 +118,7 @@ public final class TurnRunner {
         }
     }
 
-    private Turn deliver(LiveObject object, Value state, @Nullable Function<RemoteMethod, Object> parts) {
+    private Turn deliver(LiveObject object, @Nullable Value state, @Nullable Function<RemoteMethod, Object> parts) {
         scope.begin(object);
         RemoteType.Call call =
                 delivery.isContinuation() ? readSaved(delivery.message(), () -> read(object)) : read(object);
@@ -149,7 +149,7 @@ public final class TurnRunner {
         return saved.sizeBytes() < TurnScope.LARGE_VALUE_BYTES ? read.get() : code.readSaved(read);
     }
 
-    private void finishStep(@Nullable Object result, Value state) {
+    private void finishStep(@Nullable Object result, @Nullable Value state) {
         Step next = References.handleOf(result) instanceof Step step ? step : null;
         if (next == null && resolver != Names.NONE) {
             scope.resolve(scope.handle(resolver), Outcomes.of(result, scope));

@@ -157,8 +157,13 @@ public final class TurnScope implements Scope {
 
     @Override
     public NameHandle broken(Outcome.Failure failure) {
+        return settled(failure);
+    }
+
+    /** A new promise that has this outcome. */
+    public NameHandle settled(Outcome outcome) {
         Act.MakePromise promise = makePromise();
-        resolve(handle(promise.resolver()), failure);
+        resolve(handle(promise.resolver()), outcome);
         return handle(promise.promise());
     }
 
@@ -375,11 +380,11 @@ public final class TurnScope implements Scope {
         steps.add(step);
     }
 
-    /** Saves the turn's object, and those that it made. Saving one can bring in more. */
-    void saveObjects(Value stateBefore, Code code) {
+    /** Saves the turn's object, and those that it made. Saving one can bring in more. A host has no state. */
+    void saveObjects(@Nullable Value stateBefore, Code code) {
         LiveObject object = Objects.requireNonNull(own);
-        Value state = SavedState.write(object, code, this);
-        if (!state.equals(stateBefore)) {
+        Value state = stateBefore == null ? null : SavedState.write(object, code, this);
+        if (state != null && !state.equals(stateBefore)) {
             add(new Act.Save(object.name(), state), state.sizeBytes());
         }
         for (int i = 0; i < made.size(); i++) {
