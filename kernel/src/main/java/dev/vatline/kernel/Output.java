@@ -7,8 +7,14 @@ public sealed interface Output {
      *
      * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
      * @param roundTripMillis how soon the peer has ever answered
+     * @param sureMillis the time of the seal if its node was sure of that, or else zero
      */
-    record ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis) implements Output {}
+    record ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis, long sureMillis)
+            implements Output {
+        public ForKernel sealedAt(long millis) {
+            return new ForKernel(peer, packet, awaited, roundTripMillis, millis);
+        }
+    }
 
     /** Must arrive in order, unless the connection closes. */
     record ForClient(long connection, byte[] packet) implements Output {}

@@ -297,7 +297,7 @@ final class Link {
         owesReport = false;
         asks = false;
         unreportedBytes = 0;
-        return new Output.ForKernel(peer, packet.encode(), isAwaited, pacer.roundTripMillis());
+        return new Output.ForKernel(peer, packet.encode(), isAwaited, pacer.roundTripMillis(), 0);
     }
 
     private long wantedBytes() {

@@ -70,9 +70,6 @@ public final class ClockComparison {
     private long ownMillis;
     private long jumpedMillis;
 
-    /** The offset that this machine's clock had in the last round that was decided. */
-    private long comparedMillis;
-
     private boolean isOwnWrong;
     private boolean hasWarned;
     private boolean isStopped;
@@ -88,7 +85,7 @@ public final class ClockComparison {
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
-        comparedMillis = ownMillis;
+
         time.setConfirmer(then -> loop.execute(() -> confirmations.request(then)));
     }
 
@@ -103,11 +100,7 @@ public final class ClockComparison {
     public void received(Sender sender, PeerMessage.OfClocks message) {
         switch (message) {
             case PeerMessage.AskTime(long askedMillis, long requests) -> {
-                // A clock that has just jumped ahead may mean that this machine has slept too.
-                boolean isSure = time.isAgreed()
-                        && ClusterTime.wallOffsetMillis(loop) - Math.max(comparedMillis, time.offsetMillis())
-                                <= ClusterTime.TOLERANCE_MILLIS;
-                long agreedMillis = isSure ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
+                long agreedMillis = time.isSure(loop) ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
                 sender.reply(new PeerMessage.TellTime(askedMillis, requests, loop.wallMillis(), agreedMillis));
                 // The asker may have started just now, after this node's own question was lost.
                 if (!time.isAgreed()) {
@@ -226,7 +219,7 @@ public final class ClockComparison {
         }
         if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(wall, agreed)) {
             catchUpIf(majority.isEmpty(), open);
-            comparedMillis = open.ownMillis;
+            time.setCompared(open.ownMillis);
         }
     }
 
@@ -272,7 +265,7 @@ public final class ClockComparison {
             hasWarned = true;
         }
         catchUpIf(majority.isEmpty(), ended);
-        comparedMillis = ended.ownMillis;
+        time.setCompared(ended.ownMillis);
     }
 
     private void follow(ClockMajority majority) {

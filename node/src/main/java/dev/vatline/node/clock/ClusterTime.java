@@ -3,12 +3,16 @@ package dev.vatline.node.clock;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** What time it is, as far as this node knows. {@link ClockComparison} sets it, and any loop may read it. */
 public final class ClusterTime {
     /** Clocks that differ by no more than this agree. */
     public static final long TOLERANCE_MILLIS = 1_000;
+
+    /** With no input, a node that has slept would otherwise run its timers on a stale time for ever. */
+    private static final long CONFIRMED_MILLIS = 3_000;
 
     private volatile long offsetMillis;
     private volatile boolean isAgreed;
@@ -17,8 +21,18 @@ public final class ClusterTime {
     private volatile Consumer<Runnable> confirmer = _ -> {};
     private volatile int replicas;
 
+    /** The offset that this machine's clock had in the last round that was decided. */
+    private volatile long comparedMillis;
+
+    /** How many inputs have come without a time that bears this one out, and how many of those a peer's answer has followed. */
+    private final AtomicLong doubts = new AtomicLong(1);
+
+    private final AtomicLong dispelledDoubts = new AtomicLong();
+    private volatile long confirmedUntilMillis;
+
     public ClusterTime(Loop loop) {
         offsetMillis = wallOffsetMillis(loop);
+        comparedMillis = offsetMillis;
     }
 
     /** Since the epoch. It steps, either way, only when a majority of clocks say so. */
@@ -62,8 +76,32 @@ public final class ClusterTime {
     }
 
     /** Runs {@code then}, on some loop, once a peer has borne the time out after this moment. */
-    void confirm(Runnable then) {
-        confirmer.accept(then);
+    void confirm(Loop loop, Runnable then) {
+        long askedMillis = loop.elapsedMillis();
+        long earlier = doubts.get();
+        confirmer.accept(() -> {
+            confirmedUntilMillis = askedMillis + CONFIRMED_MILLIS;
+            dispelledDoubts.accumulateAndGet(earlier, Math::max);
+            then.run();
+        });
+    }
+
+    /** Comes before any input that may be from a later time than this node's. */
+    void doubt() {
+        doubts.incrementAndGet();
+    }
+
+    boolean isInDoubt(Loop loop) {
+        return dispelledDoubts.get() < doubts.get() || loop.elapsedMillis() >= confirmedUntilMillis;
+    }
+
+    /** Whether it can vouch for the time. A clock that has just jumped ahead may mean that this machine has slept. */
+    boolean isSure(Loop loop) {
+        return isAgreed && wallOffsetMillis(loop) - Math.max(comparedMillis, offsetMillis) <= TOLERANCE_MILLIS;
+    }
+
+    void setCompared(long ownMillis) {
+        comparedMillis = ownMillis;
     }
 
     void setConfirmer(Consumer<Runnable> newConfirmer) {

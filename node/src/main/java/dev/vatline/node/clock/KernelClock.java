@@ -5,8 +5,10 @@ import dev.vatline.kernel.TimeWitness;
 import dev.vatline.platform.Loop;
 
 /**
- * Gives one leader's kernel the cluster's time, and has that confirmed for each turn that uses it. A machine that was suspended with
- * both its clocks sees no sign of that, and can wake as the leader still.
+ * Gives one leader's kernel the cluster's time, and has that confirmed for the turns that use it. A machine that was suspended with
+ * both its clocks sees no sign of that, and can wake as the leader still. Its time is wrong only for what follows from input that came
+ * after the sleep. Another node's packet says when it was made, so only other input puts the time in doubt. That holds for the
+ * whole node, since its kernels call each other.
  */
 public final class KernelClock implements TimeWitness {
     private final ClusterTime time;
@@ -33,10 +35,30 @@ public final class KernelClock implements TimeWitness {
         return time.nowMillis(loop);
     }
 
+    /** The time for this kernel's packets, or zero if the node cannot vouch for it. */
+    public long sureMillis() {
+        return time.isSure(loop) ? Math.max(0, nowMillis()) : 0;
+    }
+
+    /** Comes before a packet from a kernel, with the {@link #sureMillis} of its sender. One that is far behind may have slept too. */
+    public void heard(long sureMillis) {
+        if (sureMillis == 0 || Math.abs(sureMillis - nowMillis()) > ClusterTime.TOLERANCE_MILLIS) {
+            doubt();
+        }
+    }
+
+    /** Comes before any other input. */
+    public void doubt() {
+        time.doubt();
+    }
+
     /** A cluster's only node has nobody to ask, and waits only while it doubts a jump of its clock. */
     @Override
     public long ask() {
-        if (time.isAlone() && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
+        // Another kernel's question may have ended the doubt with a step, of which this one has yet to be told.
+        boolean isBorneOut =
+                !time.isInDoubt(loop) && time.offsetMillis() - offsetMillis <= ClusterTime.TOLERANCE_MILLIS;
+        if ((time.isAlone() || isBorneOut) && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
             return NO_DOUBT;
         }
         if (wanted <= sent) {
@@ -59,10 +81,12 @@ public final class KernelClock implements TimeWitness {
 
     private void send() {
         long question = ++sent;
-        time.confirm(() -> loop.execute(() -> {
-            answered = question;
-            whenAnswered.run();
-        }));
+        time.confirm(
+                loop,
+                () -> loop.execute(() -> {
+                    answered = question;
+                    whenAnswered.run();
+                }));
     }
 
     public void tell(Kernel kernel) {

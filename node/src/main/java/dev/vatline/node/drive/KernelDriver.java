@@ -169,7 +169,8 @@ public final class KernelDriver {
     }
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
-    public void receive(int peer, byte[] packet, boolean isFinal) {
+    public void receive(int peer, byte[] packet, boolean isFinal, long sureMillis) {
+        clock.heard(sureMillis);
         take(packet, isFinal ? _ -> kernel.receive(peer, packet) : _ -> kernel.receiveEarly(peer, packet));
     }
 
@@ -187,6 +188,7 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
+        clock.doubt();
         boolean isBulk = packet.length > SMALL_PACKET_BYTES;
         pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
@@ -273,6 +275,7 @@ public final class KernelDriver {
 
     /** Uses the kernel. If it throws, the driver stops and its outlet is told. */
     public void tell(Consumer<Kernel> input) {
+        clock.doubt();
         try {
             hand(input);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -353,6 +356,8 @@ public final class KernelDriver {
 
     private void seal() {
         List<Output> outputs = kernel.seal();
+        long sureMillis = clock.sureMillis();
+        outputs.replaceAll(output -> output instanceof Output.ForKernel packet ? packet.sealedAt(sureMillis) : output);
         pressure.sealed(outputs);
         if (!readers.isEmpty()) {
             readers.remove().run();

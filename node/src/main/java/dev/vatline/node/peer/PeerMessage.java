@@ -116,6 +116,7 @@ public sealed interface PeerMessage {
      * @param term of the sender's leadership, so that every packet tells where to answer
      * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
      * @param stamp the backup for which the sender has just cut, or zero
+     * @param sureMillis the time by its sender when its batch was sealed, or zero if that was not sure of it
      * @param earlyBatch the number of the batch that made it, if that was not yet final
      * @param causes what such a batch depends on, encoded
      */
@@ -126,6 +127,7 @@ public sealed interface PeerMessage {
             long serial,
             boolean isCopy,
             long stamp,
+            long sureMillis,
             long earlyBatch,
             byte[] causes,
             byte[] packet)
@@ -134,11 +136,12 @@ public sealed interface PeerMessage {
         static final byte[] NO_CAUSES = {};
 
         public LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet) {
-            this(group, from, term, serial, isCopy, stamp, FINAL, NO_CAUSES, packet);
+            this(group, from, term, serial, isCopy, stamp, 0, FINAL, NO_CAUSES, packet);
         }
 
         LinkPacket withSerial(long other, boolean isSecondCopy) {
-            return new LinkPacket(group, from, term, other, isSecondCopy, stamp, earlyBatch, causes, packet);
+            return new LinkPacket(
+                    group, from, term, other, isSecondCopy, stamp, sureMillis, earlyBatch, causes, packet);
         }
 
         private static LinkPacket read(Decoder in) {
@@ -148,9 +151,10 @@ public sealed interface PeerMessage {
             long serial = in.number();
             boolean isCopy = in.flag();
             long stamp = in.number();
+            long sureMillis = in.amount();
             long earlyBatch = in.amount();
             byte[] causes = earlyBatch == FINAL ? NO_CAUSES : in.bytes();
-            return new LinkPacket(group, from, term, serial, isCopy, stamp, earlyBatch, causes, in.bytes());
+            return new LinkPacket(group, from, term, serial, isCopy, stamp, sureMillis, earlyBatch, causes, in.bytes());
         }
     }
 
@@ -297,7 +301,7 @@ public sealed interface PeerMessage {
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp);
-                out.number(link.earlyBatch);
+                out.number(link.sureMillis).number(link.earlyBatch);
                 if (link.earlyBatch != LinkPacket.FINAL) {
                     out.bytes(link.causes);
                 }

@@ -120,7 +120,8 @@ public final class PeerRouter implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, causes, output.packet());
+        LinkPacket packet = new LinkPacket(
+                to, from, term, serial, false, stamp, output.sureMillis(), earlyBatch, causes, output.packet());
         if (routes.send(to, packet, output.awaited())) {
             copies.offer(leader, packet);
         }

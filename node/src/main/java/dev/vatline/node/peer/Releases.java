@@ -78,7 +78,17 @@ public final class Releases {
             return false;
         }
         if (routes.admit(to, output.awaited())) {
-            LinkPacket link = new LinkPacket(to, from, term, 0, false, stamp, output.packet());
+            LinkPacket link = new LinkPacket(
+                    to,
+                    from,
+                    term,
+                    0,
+                    false,
+                    stamp,
+                    output.sureMillis(),
+                    LinkPacket.FINAL,
+                    LinkPacket.NO_CAUSES,
+                    output.packet());
             Addressed addressed = new Addressed(funnels.firstStop(destination, to), destination, link.encode());
             leadership.delegate(releaser, addressed.encode(), () -> routes.send(to, link, output.awaited()));
         }

@@ -248,7 +248,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         if (running != null) {
             capture.meet(link.stamp(), running);
             first.accept(running);
-            running.receive(link.from(), link.packet(), isFinal);
+            running.receive(link.from(), link.packet(), isFinal, link.sureMillis());
         }
     }
 

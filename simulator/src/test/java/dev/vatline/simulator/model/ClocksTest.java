@@ -274,6 +274,45 @@ class ClocksTest {
         assertThat(client.await(time)).isAfter(healed);
     }
 
+    @Test
+    void aCallThroughAnotherNodeSeesTheTrueTimeAfterASleep() {
+        world = threeNodes().replicas(1).start();
+        callFromKernelOne("east");
+        world.run(Duration.ofMillis(11_500));
+        client.await(desk.time());
+
+        world.suspend(world.leaderOf(0), TWO_DAYS);
+
+        Instant woke = world.now();
+        assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void callsFromAnotherNodeSeldomWaitForTheTimeToBeConfirmed() {
+        world = World.plan()
+                .regions("east", "west")
+                .nodesPerRegion(1)
+                .replicas(1)
+                .start();
+        callFromKernelOne("west");
+        Instant start = world.now();
+
+        for (int call = 0; call < 100; call++) {
+            client.await(desk.time());
+        }
+
+        assertThat(Duration.between(start, world.now()))
+                .as("a round trip takes 80 ms")
+                .isLessThan(Duration.ofSeconds(10));
+    }
+
+    private void callFromKernelOne(String region) {
+        client = world.clientProcess("caller", region, options -> options.onKernel(1))
+                .client();
+        desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+    }
+
     /** The only peer is in another region. */
     @Test
     void oneRoundTripConfirmsTheTimeForManyCalls() {
