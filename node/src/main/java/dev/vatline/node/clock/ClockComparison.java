@@ -65,6 +65,7 @@ public final class ClockComparison {
     private final Confirmations confirmations;
     private Set<Integer> peers = Set.of();
     private Set<Integer> witnesses = Set.of();
+    private Set<Integer> nearest = Set.of();
     private @Nullable Round round;
     private long nextRoundMillis = Long.MIN_VALUE;
     private long ownMillis;
@@ -84,7 +85,7 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
-        confirmations = new Confirmations(loop, this::askWitnesses);
+        confirmations = new Confirmations(loop, () -> askWitnesses(nearest), () -> askWitnesses(witnesses));
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
@@ -128,14 +129,14 @@ public final class ClockComparison {
         logOwnClock();
     }
 
-    private void askWitnesses() {
+    private void askWitnesses(Set<Integer> asked) {
         if (isStopped) {
             return;
         }
         advance();
-        witnesses.forEach(this::ask);
+        asked.forEach(this::ask);
         if (time.isAlone() && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
-            confirmations.grantUpTo(confirmations.count());
+            var _ = confirmations.grantUpTo(confirmations.count());
         }
     }
 
@@ -206,8 +207,8 @@ public final class ClockComparison {
         if (round != null && round.awaits(peer) && answer.askedMillis() >= round.askedMillis) {
             count(round, peer, wall, agreed);
         }
-        if (bearsOut(wall, agreed)) {
-            confirmations.grantUpTo(answer.requests());
+        if (bearsOut(wall, agreed) && confirmations.grantUpTo(answer.requests())) {
+            nearest = Set.of(peer);
             time.setLacksWitness(false);
         }
     }

@@ -1,5 +1,7 @@
 package dev.vatline.node.clock;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -9,22 +11,30 @@ final class Confirmations {
     /** The connections to peers may have ended during a sleep, and a question with them. */
     static final long ASK_AGAIN_MILLIS = 200;
 
+    /** How long the last peer to answer first has, before all are asked. */
+    private static final long HEAD_START_MILLIS = 5;
+
     private record Request(long number, long sinceMillis, Runnable then) {}
 
     private final Loop loop;
-    private final Runnable askPeers;
+    private final Runnable askNearest;
+    private final Runnable askAll;
     private final Queue<Request> waiting = new ArrayDeque<>();
     private long count;
-    private boolean isRepeating;
+    private Loop.@Nullable Timer repeat;
 
-    Confirmations(Loop loop, Runnable askPeers) {
+    Confirmations(Loop loop, Runnable askNearest, Runnable askAll) {
         this.loop = loop;
-        this.askPeers = askPeers;
+        this.askNearest = askNearest;
+this.askAll = askAll;
     }
 
     void request(Runnable then) {
         waiting.add(new Request(++count, loop.elapsedMillis(), then));
-        ask();
+        if (repeat == null) {
+ repeatAfter(HEAD_START_MILLIS);
+}
+ askNearest.run();
     }
 
     /** How many there have been. */
@@ -36,22 +46,27 @@ final class Confirmations {
         return waiting.isEmpty() ? 0 : loop.elapsedMillis() - waiting.element().sinceMillis;
     }
 
-    void grantUpTo(long number) {
+    /** Returns whether that ended any request. */
+    boolean grantUpTo(long number) {
+        int before = waiting.size();
         while (!waiting.isEmpty() && waiting.element().number <= number) {
             waiting.remove().then.run();
         }
+        if (waiting.size() == before) {
+            return false;
+        }
+        Objects.requireNonNull(repeat).cancel();
+        repeat = null;
+        if (!waiting.isEmpty()) {
+            repeatAfter(Math.max(0, HEAD_START_MILLIS - longestWaitMillis()));
+        }
+        return true;
     }
 
-    private void ask() {
-        askPeers.run();
-        if (!isRepeating) {
-            isRepeating = true;
-            loop.schedule(ASK_AGAIN_MILLIS * 1_000_000, () -> {
-                isRepeating = false;
-                if (!waiting.isEmpty()) {
-                    ask();
-                }
-            });
-        }
+    private void repeatAfter(long millis) {
+        repeat = loop.schedule(millis * 1_000_000, () -> {
+            repeatAfter(ASK_AGAIN_MILLIS);
+            askAll.run();
+        });
     }
 }
