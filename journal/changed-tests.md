@@ -550,4 +550,6 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 |---|---|
 | `ClocksTest.newClientsDoNotWaitForPeersThatAreKnownToBeDown` | It demanded that a single replica answers `now()` with no peer in reach, which could be stale. `withNoPeerInReachOnlyVatsThatUseTimeWait` keeps its bound for other calls, and demands that this one waits. |
 | `ClocksTest.aNodeThatStartsWithAWrongClockLeads*` | A node with a fast clock no longer takes the time of its only peer, which may have slept. `status` now says that no clock agrees with it. The rest is unchanged. |
+| `FloodTest.aFloodThroughTheDirectory*` | Its vat reaches no other node, so it can no longer pause for a millisecond between requests. It now sends them without a pause. |
+| `BusyClusterTest` | Its vats use time, and each region had one node, so they waited for other regions, and ended with 104 steps under way against a bound of 100. Each region now has a second, idle node. The load and the bounds are the same. |
 | Random runs that check punctuality | They have one replica. A confirmation takes no time in them, as a commit takes none. |

@@ -1,10 +1,10 @@
 package dev.vatline.node.clock;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of a node's kernels to have the time confirmed. Only a question that was asked after one can end it. */
 final class Confirmations {
@@ -26,15 +26,15 @@ final class Confirmations {
     Confirmations(Loop loop, Runnable askNearest, Runnable askAll) {
         this.loop = loop;
         this.askNearest = askNearest;
-this.askAll = askAll;
+        this.askAll = askAll;
     }
 
     void request(Runnable then) {
         waiting.add(new Request(++count, loop.elapsedMillis(), then));
         if (repeat == null) {
- repeatAfter(HEAD_START_MILLIS);
-}
- askNearest.run();
+            repeatAfter(HEAD_START_MILLIS);
+        }
+        askNearest.run();
     }
 
     /** How many there have been. */

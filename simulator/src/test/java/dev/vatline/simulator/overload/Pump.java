@@ -6,7 +6,6 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Resolver;
-import java.time.Duration;
 
 final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
     private Resolver<Sink> gate;
@@ -74,7 +73,7 @@ final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
                         Sink.class,
                         Blueprint.of(Counter.class, (Object) new byte[bytes]).inRegion("west"));
         if (vats > 1) {
-            after(Duration.ofMillis(1)).found(vats - 1, bytes);
+            later().found(vats - 1, bytes);
         }
     }
 

@@ -24,20 +24,22 @@ class BusyClusterTest {
     /** For each trader. That is two thirds of what the busiest machine can do. */
     private static final double TRADES_PER_SECOND = 30;
 
+    /** The second node of each region only confirms the time. */
     private final World world = World.plan()
-            .nodesPerRegion(1)
+            .nodesPerRegion(2)
             .replicas(1)
             .instantDisks()
             .costs(Costs.TWO_CORES)
             .turnTimes(_ -> TURN)
             .settings(Settings.DEFAULT.with(Caps.DEFAULT.forHeap(64 << 20, 1)).withChunkBytes(16 << 10))
             .start();
+
     private final Client client = world.client("east");
     private final List<Trader> traders = IntStream.range(0, TRADERS)
             .mapToObj(number -> client.await(client.create(
                     "trader " + number,
                     Trader.class,
-                    Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS))))
+                    Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS * 2))))
             .toList();
     private long mostHeldFrames;
 
