@@ -35,6 +35,10 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A sender on {{ $labels.instance }} is {{ $labels.state }}. Run vatline vats --by backlog." }
+      - alert: VatlineUnansweredCalls
+        expr: vatline_unanswered_call_age_seconds > 60
+        labels: { severity: warning }
+        annotations: { summary: "Calls in kernel {{ $labels.kernel }} wait for a client or a service that does not answer. Run vatline status." }
       - alert: VatlineParkedTurns
         expr: vatline_table_entries{table="parked_turns"} > 0
         labels: { severity: critical }

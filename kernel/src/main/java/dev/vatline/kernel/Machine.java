@@ -294,6 +294,7 @@ final class Machine implements Kernel {
                         .distinct()
                         .toList(),
                 hosting.meters.longestInboxes(limit),
+                hosting.unanswered(limit),
                 hosting.moving.isActive());
     }
 

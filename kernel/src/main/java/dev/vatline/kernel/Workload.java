@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.turn.Unanswered;
 import java.util.List;
 
 /**
@@ -7,9 +8,11 @@ import java.util.List;
  *
  * @param busiest the few vats and sessions that have lately taken the most time, and the few with the most calls
  * @param inboxes the few longest
+ * @param unanswered the few that most need attention
  * @param movesVats whether a vat is leaving or arriving, or has just left
  */
-public record Workload(int kernel, List<VatLoad> busiest, List<Inbox> inboxes, boolean movesVats) {
+public record Workload(
+        int kernel, List<VatLoad> busiest, List<Inbox> inboxes, List<Unanswered> unanswered, boolean movesVats) {
     /** What waits is mail that the vat has not read, and steps that are ready to run. */
     public record Inbox(VatLoad load, long waiting) {
         private static final int FAR_SECONDS = 5;

@@ -121,7 +121,11 @@ final class MadeUpCluster {
     private static Workload workload(int kernel) {
         VatLoad vat = new VatLoad(kernel, "<b>vat-" + kernel, 10L * (NODES - kernel), 1_000_000L * kernel, 1000);
         return new Workload(
-                kernel, List.of(vat), kernel == 599 ? List.of(new Workload.Inbox(vat, 917)) : List.of(), false);
+                kernel,
+                List.of(vat),
+                kernel == 599 ? List.of(new Workload.Inbox(vat, 917)) : List.of(),
+                List.of(),
+                false);
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

@@ -2,6 +2,8 @@ package dev.vatline.gateway.console;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -43,6 +45,7 @@ final class NodeMetrics {
         writeReplicas(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeBacklogs(report.backlogs(), mayName, out);
+        writeUnanswered(report.activity().kernels(), out);
     }
 
     /** Only the map's own replicas list the kernels, so the series do not grow with the square of the cluster. */
@@ -150,6 +153,19 @@ final class NodeMetrics {
                         backlog.undeliveredBytes(),
                         Long::sum));
         named.forEach((ends, bytes) -> out.add(bytes, "source", ends.getFirst(), "to_kernel", ends.getLast()));
+    }
+
+    private static void writeUnanswered(List<Workload> kernels, Exposition out) {
+        out.gauge(
+                "vatline_unanswered_call_age_seconds",
+                "How long the oldest call has waited for a client's or a service's answer.");
+        for (Workload kernel : kernels) {
+            long ageMillis = kernel.unanswered().stream()
+                    .mapToLong(Unanswered::ageMillis)
+                    .max()
+                    .orElse(0);
+            out.addSeconds(ageMillis * 1000, "kernel", Integer.toString(kernel.kernel()));
+        }
     }
 
     private static void each(List<ReplicaReport> replicas, ToLongFunction<ReplicaReport> value, Exposition out) {

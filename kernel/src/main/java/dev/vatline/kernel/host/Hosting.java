@@ -27,6 +27,7 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
+import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.Failures;
@@ -44,7 +45,10 @@ import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The parts that run vats and sessions, wired together over the ordering protocol. */
 public final class Hosting {
@@ -63,6 +67,7 @@ public final class Hosting {
     public final Moving moving;
     public final Emptying emptying;
     public final VatMeters meters;
+    private final Supplier<Stream<Unanswered>> unanswered;
     private final int self;
     private final Vats vats;
     private final Heap heap;
@@ -104,6 +109,8 @@ public final class Hosting {
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
+        unanswered = () ->
+                Stream.concat(sessions.unanswered().stream(), surroundings.unanswered(store.timeMillis()).stream());
         requests = new Requests(
                 settings.caps(),
                 vats,
@@ -179,5 +186,16 @@ public final class Hosting {
 
     private void startMove(Act.MoveVat move) {
         moving.start(move);
+    }
+
+    /** Of the sessions and services that have calls to answer, those that are stuck and then the oldest. */
+    public List<Unanswered> unanswered(int limit) {
+        return unanswered
+                .get()
+                .sorted(Comparator.comparing(Unanswered::isStuck)
+                        .thenComparingLong(Unanswered::ageMillis)
+                        .reversed())
+                .limit(limit)
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -17,6 +18,9 @@ import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +32,18 @@ public final class OpenCalls {
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int STEP_CALLS = 16;
 
-    /** @param callId what the client knows it by, also when it is retried */
-    private record Row(Call call, CallId callId) {
+    /**
+     * @param callId what the client knows it by, also when it is retried
+     * @param sinceMillis zero if an earlier release saved it
+     */
+    private record Row(Call call, CallId callId, long sinceMillis) {
         void write(Encoder out) {
             call.writeFields(out);
-            out.id(callId);
+            out.id(callId).number(sinceMillis);
         }
 
         static Row read(Decoder in) {
-            return new Row(Call.readFields(in), in.id());
+            return new Row(Call.readFields(in), in.id(), in.number());
         }
     }
 
@@ -67,7 +74,10 @@ public final class OpenCalls {
     void add(Session session, Call call, @Nullable CallId firstId) {
         // Ids must rise, so they keep the session's own number, which may be an alias.
         long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
-        calls.add(session.id, id, new Row(call, firstId == null ? new CallId(idPrefix, id) : firstId));
+        calls.add(
+                session.id,
+                id,
+                new Row(call, firstId == null ? new CallId(idPrefix, id) : firstId, store.timeMillis()));
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
         if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls
@@ -153,7 +163,21 @@ public final class OpenCalls {
     }
 
     public void replace(long session, long id, UnaryOperator<Call> change) {
-        calls.replace(session, id, row -> new Row(change.apply(row.call), row.callId));
+        calls.replace(session, id, row -> new Row(change.apply(row.call), row.callId, row.sinceMillis));
+    }
+
+    /** When the oldest call came, for each of the first sessions that have any. */
+    Map<Long, Long> oldestBySession(int limit) {
+        Map<Long, Long> times = new LinkedHashMap<>();
+        Key end = new Key(Long.MAX_VALUE, 0);
+        List<Key> found = calls.keys(new Key(0, 0), end, 1);
+        while (!found.isEmpty() && times.size() < limit) {
+            Key oldest = found.getFirst();
+            long sinceMillis = Objects.requireNonNull(calls.peek(oldest.major(), oldest.minor())).sinceMillis;
+            times.put(oldest.major(), sinceMillis == 0 ? store.openedMillis() : sinceMillis);
+            found = calls.keys(new Key(oldest.major() + 1, 0), end, 1);
+        }
+        return times;
     }
 
     /** Fails some of the calls of a session that has ended. Any of them may have run. */

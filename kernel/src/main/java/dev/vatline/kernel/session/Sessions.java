@@ -12,6 +12,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
@@ -22,6 +23,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import dev.vatline.wire.session.ToClient;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
 public final class Sessions {
+    private static final int MOST_SEARCHED = 1000;
+
     public final Partings partings;
 
     private final Store store;
@@ -233,6 +237,20 @@ public final class Sessions {
     /** Gives the client a call that failed again, under the same id, since its first attempt may have had an effect. */
     public void retry(long id, Continuation kept) {
         openCalls.add(edit(id), kept.asCall(), kept.callId);
+    }
+
+    /** The sessions that have calls to answer. */
+    public List<Unanswered> unanswered() {
+        List<Unanswered> all = new ArrayList<>();
+        openCalls.oldestBySession(MOST_SEARCHED).forEach((id, sinceMillis) -> {
+            Session session = peek(id);
+            String trouble = session.isLasting && !attachments.containsKey(id)
+                    ? "its client is not connected"
+                    : session.passedOverCalls > 0 ? "its client has not published their object" : "";
+            all.add(new Unanswered(
+                    vats.nameOf(id), false, session.openCalls, Math.max(0, store.timeMillis() - sinceMillis), trouble));
+        });
+        return all;
     }
 
     /** Whether an open call is for a label that the present process has not published. */

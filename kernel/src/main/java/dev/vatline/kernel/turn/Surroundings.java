@@ -47,6 +47,11 @@ public interface Surroundings {
         return null;
     }
 
+    /** The services in this kernel that have calls to answer. */
+    default List<Unanswered> unanswered(long nowMillis) {
+        return List.of();
+    }
+
     /** 64 bits that no caller can guess, to start ids and to seal a vat's timers. With zero those are not sealed. */
     default long newSecret() {
         return 0;

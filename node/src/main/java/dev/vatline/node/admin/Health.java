@@ -2,6 +2,7 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -144,12 +145,10 @@ public final class Health {
 
     /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
     public List<String> waitingWork() {
-        List<String> work = waitingWork(total(Census::parkedTurns), total(Census::failures));
-        return movesVats()
-                ? work.stream()
-                        .map(line -> "roughly, since vats are moving, " + line)
-                        .toList()
-                : work;
+        return waitingWork(
+                total(Census::parkedTurns),
+                total(Census::failures),
+                movesVats() ? "roughly, since vats are moving, " : "");
     }
 
     /** Whether a vat may have been in two kernels, or in none, when they reported. Their counts then do not add up. */
@@ -161,17 +160,37 @@ public final class Health {
 
     /** As {@link #waitingWork()}, with counts that were made by id. */
     public List<String> waitingWork(long parked, long failures) {
+        return waitingWork(parked, failures, "");
+    }
+
+    private List<String> waitingWork(long parked, long failures, String caveat) {
         List<String> work = new ArrayList<>();
         if (parked > 0) {
             String behind = movesVats()
                     ? ""
                     : ", with %d more waiting behind them".formatted(total(Census::stalledTurns) - parked);
-            work.add("parked turns: %d%s. See `vatline parked`".formatted(parked, behind));
+            work.add(caveat + "parked turns: %d%s. See `vatline parked`".formatted(parked, behind));
         }
         if (failures > 0) {
-            work.add("failures that nobody observed: %d. See `vatline failures`".formatted(failures));
+            work.add(caveat + "failures that nobody observed: %d. See `vatline failures`".formatted(failures));
         }
+        unanswered(Unanswered::isStuck).forEach(work::add);
         return work;
+    }
+
+    private Stream<String> unanswered(Predicate<Unanswered> isNews) {
+        return reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .flatMap(kernel -> kernel.unanswered().stream())
+                .filter(isNews)
+                .sorted(Comparator.comparingLong(Unanswered::ageMillis).reversed())
+                .map(calls -> Labels.printable("calls that the %s %s has not answered: %d, the oldest for %d s%s"
+                        .formatted(
+                                calls.isService() ? "service" : "session",
+                                calls.name(),
+                                calls.calls(),
+                                calls.ageMillis() / 1000,
+                                calls.trouble().isEmpty() ? "" : ", because " + calls.trouble())));
     }
 
     private long total(ToLongFunction<Census> table) {
@@ -238,7 +257,8 @@ public final class Health {
                         new ZoneWarnings(reports).notices().stream(),
                         CertificateWarnings.of(reports, CertificateExpiry::comesSoon).stream(),
                         ofTime,
-                        ofInboxes)
+                        ofInboxes,
+                        unanswered(Unanswered::isSlow))
                 .flatMap(Function.identity())
                 .toList();
     }

@@ -14,13 +14,15 @@ final class ExplicitCallIds {
 
     private ExplicitCallIds() {}
 
-    /** The calls that clients have not answered. */
+    /** The calls that clients have not answered. Each also gets a time, which is not known. */
     static void addToCall(StoredGroup kernel, Rows.Row row) {
         Decoder in = kernel.open(row);
         var _ = Call.readFields(in);
+        Encoder out = new Encoder().raw(row.value(), 0, row.value().length);
         if (in.remaining() == 0) {
-            appendId(kernel, row, Key.of(row.key()).minor());
+            out.id(new CallId(0, Key.of(row.key()).minor()));
         }
+        kernel.rows().put(row.key(), out.number(0).finish());
     }
 
     /** The events that deliver them. */
