@@ -64,6 +64,9 @@ final class Line implements Connection.Listener {
     private int node;
     private boolean open;
     private boolean isServed;
+    /** Whether it is letting a crowd of other clients reconnect first. */
+    private boolean givesWay;
+
     private int failures;
     private long troubledSinceNanos;
     private volatile String trouble = "no node has answered";
@@ -100,6 +103,7 @@ final class Line implements Connection.Listener {
         connection = null;
         open = false;
         isServed = false;
+        givesWay = false;
         if (old != null) {
             old.close();
         }
@@ -138,6 +142,9 @@ final class Line implements Connection.Listener {
 
     /** @param isIdle whether the session waits for nothing */
     void tick(boolean isIdle, boolean hasUnsaved) {
+        if (givesWay && !isIdle) {
+            dial();
+        }
         if (connection == null || (isIdle && pulse.skipsIdleTick())) {
             return;
         }
@@ -307,8 +314,11 @@ final class Line implements Connection.Listener {
     private void lost(String reason) {
         trouble = address + ": " + reason;
         LOG.debug("Lost the connection to {}", trouble);
+        boolean isInCrowd = isServed && pulse.crowdNanos() > 0;
         hangUp();
-        retry = environment.loop().schedule(retryDelayNanos(), this::dial);
+        givesWay = isInCrowd;
+        long extraNanos = isInCrowd ? environment.random().nextLong(pulse.crowdNanos(), 2 * pulse.crowdNanos()) : 0;
+        retry = environment.loop().schedule(retryDelayNanos() + extraNanos, this::dial);
     }
 
     /** Retries are quick for as long as a failover takes. After that they slow down, in step with the trouble's age. */

@@ -21,6 +21,9 @@ final class Pulse {
     /** A backlog that shrinks by this much shows that the other end is reading. */
     private static final long PROGRESS_BYTES = 64 << 10;
 
+    /** For each step by which a node slows idle clients, which it does for every 150 of them. */
+    private static final long CROWD_NANOS = 100_000_000;
+
     /** What a tick calls for. */
     enum Verdict {
         WAIT,
@@ -38,6 +41,10 @@ final class Pulse {
     private int quiet;
     /** How quiet it was when the ping went, or zero. */
     private int pingedAt;
+    /** Twice as late as a recent answer was. Doubting a node that is only busy would add handshakes to the load. */
+    private int lateTicks;
+
+    private long ticks;
 
     private int roundTripTicks;
     private int slowHandshakes;
@@ -64,6 +71,9 @@ final class Pulse {
     }
 
     void heard() {
+        if (pingedAt > 0) {
+            lateTicks = Math.max(lateTicks, Math.min(2 * (quiet - pingedAt - roundTripTicks), TICKS_OF_SILENCE));
+        }
         quiet = 0;
     }
 
@@ -74,6 +84,11 @@ final class Pulse {
 
     void slowIdleTicks(int slowdown) {
         idleSlowdown = Math.max(1, slowdown);
+    }
+
+    /** About how long another node would need for the handshakes of all this one's clients, or zero if they are few. */
+    long crowdNanos() {
+        return (idleSlowdown - 1) * CROWD_NANOS;
     }
 
     /** A client that waits for nothing counts only some of its ticks, if its node has many clients. */
@@ -87,10 +102,12 @@ final class Pulse {
         age = Math.min(age + 1, TICKS_TO_TRUST << MAX_SILENCE_DOUBLINGS);
         quiet = lastBacklogBytes - backlogBytes >= PROGRESS_BYTES ? 0 : quiet + 1;
         lastBacklogBytes = backlogBytes;
+        lateTicks -= ++ticks % TICKS_TO_TRUST == 0 && lateTicks > 0 ? 1 : 0;
         pingedAt = quiet <= 1 ? 0 : pingedAt;
         if (!welcomed) {
             int allowed = everWelcomed ? TICKS_OF_SILENCE + 2 * roundTripTicks : TICKS_FOR_FIRST_HANDSHAKE;
-            if (quiet <= allowed << Math.min(slowHandshakes / 2, MAX_HANDSHAKE_DOUBLINGS)) {
+            if (quiet <= allowed << Math.min(slowHandshakes / 2, MAX_HANDSHAKE_DOUBLINGS)
+                    || quiet * TICK_NANOS <= crowdNanos()) {
                 return Verdict.WAIT;
             }
             slowHandshakes++;
@@ -107,6 +124,6 @@ final class Pulse {
             pingedAt = quiet;
             return Verdict.PING;
         }
-        return pingedAt > 0 && quiet > pingedAt + roundTripTicks ? Verdict.DOUBT : Verdict.WAIT;
+        return pingedAt > 0 && quiet > pingedAt + roundTripTicks + lateTicks ? Verdict.DOUBT : Verdict.WAIT;
     }
 }

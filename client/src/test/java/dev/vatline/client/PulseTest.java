@@ -29,6 +29,23 @@ class PulseTest {
     }
 
     @Test
+    void aNodeThatWasOnlyBusyIsDoubtedLaterNextTime() {
+        pulse.dialled();
+        pulse.welcomed();
+        assertThat(ticksUntilItDoubts()).isEqualTo(3);
+        pulse.heard();
+        assertThat(ticksUntilItDoubts()).isEqualTo(5);
+    }
+
+    private int ticksUntilItDoubts() {
+        int ticks = 1;
+        while (pulse.tick(0, true) != Pulse.Verdict.DOUBT) {
+            ticks++;
+        }
+        return ticks;
+    }
+
+    @Test
     void aLongUploadIsNotSilence() {
         pulse.dialled();
         pulse.welcomed();

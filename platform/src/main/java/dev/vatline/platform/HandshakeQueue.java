@@ -6,15 +6,19 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Starts a port's handshakes one at a time, and rests after each for as long as it took. So a storm of them gets about
+ * Starts a port's handshakes one at a time, and rests for as long as they took. So a storm of them gets about
  * half a core. Among equals the newest goes first, since the oldest is about to be given up. It belongs to its loop.
  */
 public final class HandshakeQueue {
     /** A process's first handshakes are slow because they load TLS, which is no reason to rest for long. */
     private static final long LONGEST_REST_NANOS = 5_000_000;
 
+    /** A timer can be late by longer than one handshake takes, so rests are saved up. */
+    private static final long SHORTEST_REST_NANOS = 3_000_000;
+
     private final Loop loop;
     private final Map<Precedence, SequencedSet<Runnable>> waiting = new EnumMap<>(Precedence.class);
+    private long owedNanos;
     private boolean isActive;
 
     public HandshakeQueue(Loop loop) {
@@ -39,11 +43,21 @@ public final class HandshakeQueue {
                 try {
                     equals.removeLast().run();
                 } finally {
-                    loop.schedule(Math.min(loop.steadyNanos() - startNanos, LONGEST_REST_NANOS), this::startNext);
+                    restAfter(loop.steadyNanos() - startNanos);
                 }
                 return;
             }
         }
         isActive = false;
+    }
+
+    private void restAfter(long workNanos) {
+        owedNanos += workNanos;
+        if (owedNanos < SHORTEST_REST_NANOS) {
+            loop.execute(this::startNext);
+        } else {
+            loop.schedule(Math.min(owedNanos, LONGEST_REST_NANOS), this::startNext);
+            owedNanos = 0;
+        }
     }
 }

@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
  * oldest goes, so holding connections open cannot keep others out. It belongs to the port's loop.
  */
 final class Strangers {
-    static final int MOST = 1024;
+    /** All of a failed leader's clients come at once, and each that is turned away wastes half a handshake. */
+    static final int MOST = Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1024, 10_000);
+
     static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final NettyLoop loop;

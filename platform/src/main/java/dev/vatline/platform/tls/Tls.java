@@ -4,6 +4,8 @@ import dev.vatline.platform.Peer;
 import dev.vatline.platform.Precedence;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -171,6 +173,10 @@ public final class Tls {
             return builder.keyStoreType("JKS")
                     .trustManager(authority)
                     .protocols("TLSv1.3")
+                    // Netty would deflate one small certificate again for every handshake.
+                    .option(
+                            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                            OpenSslCertificateCompressionConfig.newBuilder().build())
                     .build();
         } catch (SSLException failure) {
             throw new IllegalArgumentException("cannot set up TLS: " + failure.getMessage(), failure);

@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,26 @@ class ReconnectTest extends ClientTestBase {
 
         assertThat(process.host().packetsSent() - packetsBefore).isBetween(8L, 12L);
         assertThat(millisLostTo(SimulatedNode::pause)).isLessThan(1500);
+    }
+
+    @Test
+    void aClientWithACallReconnectsBeforeAnIdleCrowd() {
+        List<SimulatedClient> crowd = Stream.generate(() -> world.clientProcess(
+                        "idle " + world.hosts().size(), "east", options -> options.onKernel(client.kernel())))
+                .limit(450)
+                .toList();
+        crowd.forEach(idle -> idle.client().awaitSaved());
+        world.run(Duration.ofSeconds(2));
+        LongSupplier packets = () ->
+                crowd.stream().mapToLong(idle -> idle.host().packetsSent()).sum();
+
+        long before = packets.getAsLong();
+        assertThat(millisLostTo(SimulatedNode::crash)).isLessThan(200);
+        assertThat(packets.getAsLong() - before)
+                .as("each has only closed its connection")
+                .isLessThanOrEqualTo(crowd.size());
+        world.run(Duration.ofSeconds(1));
+        assertThat(packets.getAsLong() - before).isGreaterThan(3L * crowd.size());
     }
 
     @Test

@@ -96,6 +96,7 @@ final class AnyTwoSyncsTest {
     void aLeaderKeepsOnlySoMuchInMemoryForItsDisk() {
         Group group = Group.started(1, 3, new LogTuning(16 << 20, 40 << 20, 16 << 20, 128 << 20, 2 << 10));
         group.ledger.valueBytes = 2_000;
+        group.followers().forEach(follower -> follower.replica.wishes().retire());
         group.machine(0).disk.delaySyncs(1_400_000_000);
         for (int millis = 0; millis < 1_000; millis++) {
             group.machine(0).write();
@@ -104,6 +105,22 @@ final class AnyTwoSyncsTest {
         assertThat(group.ledger.released())
                 .as("batches of about 2 KiB, in 64 KiB")
                 .isBetween(10L, 80L);
+    }
+
+    @Test
+    void aLeaderWhoseCommitsOutrunItsDiskHandsOverUntilThatIsQuickAgain() {
+        Group group = Group.started(1, 3, LogTuning.DEFAULT);
+        group.founders.forEach(id -> group.machine(id).replica.wishes().setPreferredLeader(0));
+        group.machine(0).disk.delaySyncs(SLOW_NANOS);
+        for (int millis = 0; millis < 8_000; millis++) {
+            group.machines.forEach(Machine::write);
+            group.run(1);
+        }
+        assertThat(group.leaderships).isEqualTo(2);
+        assertThat(group.ledger.released()).isGreaterThan(7_900);
+
+        group.machine(0).disk.delaySyncs(0);
+        group.await("its return", () -> group.leader() == group.machine(0));
     }
 
     private static Group inRegions(String... regions) {
