@@ -147,6 +147,9 @@ record Reception(
 
     @Override
     public Promise<Boolean> useTicket(Ticket ticket) {
+        if (ticket.kernel() == hosts.ownKernel()) {
+            return tickets.takeTicket(holder(), ticket.number());
+        }
         boolean isKnown = ticket.kernel() >= 0
                 && ticket.kernel() < hosts.topology().regions().size();
         return isKnown ? hosts.at(ticket.kernel()).takeTicket(holder(), ticket.number()) : Promise.of(false);
