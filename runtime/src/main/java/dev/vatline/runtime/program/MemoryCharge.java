@@ -1,6 +1,9 @@
 package dev.vatline.runtime.program;
 
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_double;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -32,6 +35,8 @@ enum MemoryCharge {
             put putIfAbsent remove removeFirst removeLast requireNonNull set stream values
             """);
 
+    /** No constructor of the JDK takes its capacity as one of these. */
+    private static final Set<ClassDesc> NOT_SIZES = Set.of(CD_boolean, CD_double, CD_long);
     /** Each gives a number hardly longer than its operands. */
     private static final Set<String> SLOW_GROWING = AllowList.words("", "abs add max min negate subtract");
 
@@ -66,7 +71,7 @@ enum MemoryCharge {
         boolean isSmall = SMALL_METHODS.contains(name)
                 || owner.startsWith("java/time/")
                 || (result.isPrimitive() && !result.equals(CD_void) && !name.equals("addAll"))
-                || (isConstructor && call.typeSymbol().parameterCount() == 0);
+                || (isConstructor && call.typeSymbol().parameterList().stream().allMatch(NOT_SIZES::contains));
         return isSmall ? SMALL : UNKNOWN;
     }
 }
