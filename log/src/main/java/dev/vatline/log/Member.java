@@ -120,6 +120,7 @@ final class Member {
     void start() {
         // Before the first poll goes out, since that tells the other founders that this one has joined.
         noteIfRepaired();
+        applier.hurry(writer.commitIndex());
         int preferred = context.wishes().preferredLeader();
         raft.start(context.self()
                 == (preferred == Replica.NOBODY ? log.members().voters().getFirst() : preferred));
@@ -178,6 +179,7 @@ final class Member {
 
     void tick() {
         raft.tick();
+        applier.hurry(writer.commitIndex());
         advance();
         if (scope.hasEnded()) {
             return;
@@ -429,6 +431,9 @@ final class Member {
 
     /** Every event applies a slice, so that entries are applied at least as fast as they arrive. */
     private void apply() {
+        if (term != null) {
+            applier.hurry(writer.commitIndex());
+        }
         boolean hasMore = applier.apply(writer.commitIndex());
         if (hasMore && !isApplyScheduled) {
             isApplyScheduled = true;

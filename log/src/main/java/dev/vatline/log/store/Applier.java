@@ -9,6 +9,9 @@ import java.util.List;
 public final class Applier {
     private static final int SLICE_BYTES = 256 << 10;
 
+    /** Applying this much takes about a millisecond. */
+    private static final int GATHERED_BYTES = 64 << 10;
+
     private final Log log;
     private final ReplicaRows store;
     private final BatchApplier batches;
@@ -17,6 +20,7 @@ public final class Applier {
     private long appliedIndex;
 
     private long seenIndex;
+    private long dueIndex;
 
     public Applier(Log log, ReplicaRows store) {
         this.log = log;
@@ -39,13 +43,24 @@ public final class Applier {
         seenIndex = appliedIndex;
     }
 
-    /** Applies some entries, and returns whether more could be applied at once. */
+    /** Ends the gathering of the entries up to an index, which has committed. */
+    public void hurry(long commitIndex) {
+        dueIndex = commitIndex;
+    }
+
+    /**
+     * Applies some entries, and returns whether more could be applied at once. Small ones gather first, since each would
+     * otherwise have to bring the store's code and tables into the processor's cache.
+     */
     public boolean apply(long commitIndex) {
+        if (commitIndex > seenIndex && (commitIndex - seenIndex) * log.entry(commitIndex).length() >= GATHERED_BYTES) {
+            hurry(commitIndex);
+        }
         for (long bytes = 0; ; ) {
             if (store.shouldFreeze() && appliedIndex > store.checkpointIndex()) {
                 store.freeze(log.position(appliedIndex), log.membersAt(appliedIndex));
             }
-            if (seenIndex >= commitIndex || store.isFull()) {
+            if (seenIndex >= dueIndex || store.isFull()) {
                 return false;
             }
             if (bytes >= SLICE_BYTES) {
