@@ -4,7 +4,8 @@ package dev.vatline.log;
  * The sizes that bound one replica's memory and disk.
  *
  * @param overlayBytes heap for the rows changed since the last checkpoint; twice this while one is being written
- * @param checkpointBytes log that may pass between checkpoints, which is what a restart replays
+ * @param checkpointBytes log that may pass between checkpoints, which is what a restart replays; up to three times this
+ *     with many resident rows
  * @param segmentBytes the size at which the log moves on to a new file
  * @param retainedBytes log kept before the checkpoint, so that a replica that was away needs no snapshot
  * @param partBytes the pieces into which a batch or a snapshot is cut; a packet is at most about twice this

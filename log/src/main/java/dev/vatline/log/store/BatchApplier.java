@@ -26,6 +26,17 @@ final class BatchApplier {
         patch.isPatch = false;
     }
 
+    private void apply(Cell change) {
+        if (change.isPatch) {
+            Cell recent = store.findRecent(change);
+            if (recent != null && recent.isOverwritable() && Patch.applyInPlace(recent, change)) {
+                return;
+            }
+            resolve(change, recent != null ? recent : store.find(change), patched);
+        }
+        store.write(change);
+    }
+
     void apply(List<byte[]> parts) {
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             int count = 0;
@@ -34,10 +45,7 @@ final class BatchApplier {
             }
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
-                if (cells[index].isPatch) {
-                    resolve(cells[index], store.find(cells[index]), patched);
-                }
-                store.write(cells[index]);
+                apply(cells[index]);
                 // It must not keep a large batch in the heap.
                 cells[index].values = null;
             }

@@ -107,7 +107,11 @@ public final class BatchWriter {
         Cell old = mayPatch ? store.findRecent(change) : null;
         if (old == null || !old.hasValueOf(change)) {
             batch.add(old == null || old.isDeletion() ? change : shortestForm(old, change));
-            store.write(change);
+            if (old != null && old.isOverwritable() && old.valueLength() == change.valueLength()) {
+                old.overwrite(change);
+            } else {
+                store.write(change);
+            }
         }
     }
 

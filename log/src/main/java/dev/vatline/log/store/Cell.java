@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import java.util.Objects;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     @Override
     public int compareTo(Cell other) {
-        return Arrays.compareUnsigned(keys, keyFrom, keyTo, other.keys, other.keyFrom, other.keyTo);
+        return PackedRow.compare(keys, keyFrom, keyTo, other);
     }
 
     /** The same, in arrays that will not change. */
@@ -130,6 +131,16 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return values != null
                 && other.values != null
                 && Arrays.equals(values, valueFrom, valueTo, other.values, other.valueFrom, other.valueTo);
+    }
+
+    /** Whether a row that was found in the layer being written has a value that may be overwritten where it lies. */
+    boolean isOverwritable() {
+        return values != null && !ownsArrays;
+    }
+
+    /** Takes the bytes of a value of the same length. */
+    void overwrite(Cell other) {
+        System.arraycopy(Objects.requireNonNull(other.values), other.valueFrom, Objects.requireNonNull(values), valueFrom, valueLength());
     }
 
     boolean isDeletion() {

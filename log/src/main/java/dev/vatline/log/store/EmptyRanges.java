@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class EmptyRanges {
     private record Gap(byte[] from, byte[] to) {
         boolean contains(Cell key) {
-            return key.compareTo(new Cell(from)) >= 0 && key.compareTo(new Cell(to)) < 0;
+            return PackedRow.compare(to, 0, to.length, key) > 0 && PackedRow.compare(from, 0, from.length, key) <= 0;
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
  */
 final class PackedRow {
     private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int HEADER_BYTES = Integer.BYTES;
     private static final int DELETED = 1;
     private static final int FRESH = 2;
@@ -58,7 +59,24 @@ final class PackedRow {
 
     /** Compares the row's key with a cell's. */
     static int compare(byte[] rows, int at, Cell cell) {
-        return Arrays.compareUnsigned(rows, at + HEADER_BYTES, keyEnd(rows, at), cell.keys, cell.keyFrom, cell.keyTo);
+        return compare(rows, at + HEADER_BYTES, keyEnd(rows, at), cell);
+    }
+
+    /** Compares a key with a cell's. Keys are too short to repay the library's vector loop. */
+    static int compare(byte[] keys, int from, int to, Cell cell) {
+        int last = Math.min(to - from, cell.keyLength()) - Long.BYTES;
+        if (last < 0) {
+            return Arrays.compareUnsigned(keys, from, to, cell.keys, cell.keyFrom, cell.keyTo);
+        }
+        for (int at = 0; ; at = Math.min(at + Long.BYTES, last)) {
+            long word = (long) WORD.get(keys, from + at);
+            long other = (long) WORD.get(cell.keys, cell.keyFrom + at);
+            if (word != other) {
+                return Long.compareUnsigned(word, other);
+            } else if (at == last) {
+                return to - from - cell.keyLength();
+            }
+        }
     }
 
     static int header(byte[] rows, int at) {

@@ -43,6 +43,29 @@ final class Patch {
         }
     }
 
+    /** Changes a row's value where it lies, if that leaves its length as it is. Returns whether it did. */
+    static boolean applyInPlace(Cell row, Cell patch) {
+        byte[] value = Objects.requireNonNull(row.values);
+        byte[] pairs = Objects.requireNonNull(patch.values);
+        Decoder in = new Decoder(pairs, patch.valueFrom, patch.valueLength());
+        long length = in.count();
+        while (in.remaining() > 0) {
+            length += (long) in.count() + in.skipBytes();
+        }
+        if (length != row.valueLength()) {
+            return false;
+        }
+        in = new Decoder(pairs, patch.valueFrom, patch.valueLength());
+        in.count();
+        for (int at = row.valueFrom; in.remaining() > 0; ) {
+            at += in.count();
+            for (int left = in.skipBytes(); left > 0; left--) {
+                value[at++] = pairs[in.offset() - left];
+            }
+        }
+        return true;
+    }
+
     /** Writes the value that a patch makes of a row's. */
     static void apply(Cell before, Cell patch, Encoder out) {
         byte[] old = Objects.requireNonNull(before.values);

@@ -26,6 +26,14 @@ public final class ReplicaRows {
     /** What an entry costs to keep and to replay, counted as bytes of log. */
     private static final int ENTRY_BYTES = 512;
 
+    /**
+     * A checkpoint packs and writes most resident pages again, however few rows changed. So with more of them than this,
+     * checkpoints come less often in proportion, up to a bound on what a restart replays.
+     */
+    private static final double USUAL_RESIDENT_BYTES = 4 << 20;
+
+    private static final int MOST_STRETCH = 3;
+
     /** Deleted rows leave the disk within about this time, also when little else is written. */
     private static final long DELETION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -44,6 +52,7 @@ public final class ReplicaRows {
     private @Nullable Frozen frozen;
     private SavedRows saved;
     private double dueShare;
+    private double stretch;
     private long loggedBytes;
     private long frozenNanos;
     private long tidiedNanos;
@@ -62,6 +71,7 @@ public final class ReplicaRows {
             Runnable onSaved) {
         this.scope = scope;
         this.saved = saved;
+        this.stretch = stretchFor(saved);
         this.opener = opener;
         this.tuning = tuning;
         this.random = random;
@@ -126,7 +136,7 @@ public final class ReplicaRows {
                 && (isLayerPast(dueShare)
                         || (saved.checkpoint != null
                                 && active.hasDeletions()
-                                && scope.nowNanos() - frozenNanos > dueShare * DELETION_NANOS));
+                                && scope.nowNanos() - frozenNanos > dueShare * stretch * DELETION_NANOS));
     }
 
     /** Whether writing should wait for the checkpoint. */
@@ -160,6 +170,7 @@ public final class ReplicaRows {
             pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
             isViewed = false;
             saved = after;
+            stretch = stretchFor(after);
             frozen = null;
             isSaving = false;
             onSaved.run();
@@ -215,8 +226,12 @@ public final class ReplicaRows {
         return random.nextDouble(0.6, 1);
     }
 
+    private static double stretchFor(SavedRows rows) {
+        return Math.clamp((double) rows.resident.sizeBytes() / USUAL_RESIDENT_BYTES, 1, MOST_STRETCH);
+    }
+
     private boolean isLayerPast(double share) {
-        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * tuning.checkpointBytes();
+        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * stretch * tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {

@@ -31,6 +31,9 @@ final class RowPage {
     private static final int OBJECT_BYTES = 64;
     private static final VarHandle NUMBER = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final VarHandle FOUR_LABELS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_LABEL = 0x0001_0001_0001_0001L;
+
     private final byte[] storedKey;
     private final byte[] bytes;
     private final int count;
@@ -149,6 +152,14 @@ final class RowPage {
     int nextLike(Cell key, int from) {
         int tag = tagOf(key);
         int number = from;
+        for (; number + 4 <= count; number += 4) {
+            long labels = (long) FOUR_LABELS.get(bytes, Character.BYTES * (FIRST_LABEL + number));
+            long differences = (labels & (EACH_LABEL * TAG_MASK)) ^ (EACH_LABEL * tag);
+            // Only a difference of zero borrows from its top bit.
+            if (((differences - EACH_LABEL) & ~differences & (EACH_LABEL << (Character.SIZE - 1))) != 0) {
+                break;
+            }
+        }
         while (number < count && tag(number) != tag) {
             number++;
         }
