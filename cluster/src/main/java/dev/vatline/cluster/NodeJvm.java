@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import java.nio.file.Files;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,7 +29,7 @@ final class NodeJvm {
      * be given. With one processor it takes the serial collector, unless the plan names another.
      */
     private static final List<String> CROWD_OPTIONS = List.of(
-            "-Xms16m", "-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
+            "-Xms16m", "-XX:MinHeapFreeRatio=40", "-Dio.netty.allocator.lowMemory=true", "-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
 
     private static final int MOST_WITHOUT_CROWDING = 32;
     private static final int MOST_PER_CORE = 4;
@@ -52,6 +53,8 @@ final class NodeJvm {
         options.addAll(optionsOfEveryNode());
         if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
             options.addAll(CROWD_OPTIONS);
+        } else if (Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+            options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
         }
         // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the
         // same class path.

@@ -45,6 +45,7 @@ public final class NodeMain {
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
             process.node().whenDisplaced(why -> over.complete(Optional.of(why)));
             trial.require();
+            IdleHeap.keepSmall();
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);
