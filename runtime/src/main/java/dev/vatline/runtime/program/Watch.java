@@ -58,7 +58,7 @@ final class Watch {
             startedNanos = NOT_READ;
             caller = null;
             meter.setOverdue(0);
-            return Finding.BUSY;
+            return Meter.isRunning(now) ? Finding.BUSY : Finding.BETWEEN_TURNS;
         } else if (!Meter.isRunning(now)) {
             return Finding.IDLE;
         }

@@ -7,6 +7,13 @@ import java.util.concurrent.locks.LockSupport;
 /** The thread that looks at every running turn, since the JDK's code calls no {@link Meter}. It sleeps if none runs. */
 final class Watchdog {
     private static final long LOOK_NANOS = 5_000_000;
+
+    /**
+     * While no turn is seen running, it looks once in that time for each 128 MiB that a turn would have to fill, within limits.
+     * Each waking costs about as much as a call.
+     */
+    private static final long GLANCE_NANOS = LOOK_NANOS * Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 4);
+
     private static final long URGENT_LOOK_NANOS = 500_000;
     private static final int QUIET_LOOKS_BEFORE_SLEEP = 20;
 
@@ -14,6 +21,8 @@ final class Watchdog {
     enum Finding {
         /** No turn has run since the last look. */
         IDLE,
+        /** Turns have run, but none is running. */
+        BETWEEN_TURNS,
         BUSY,
         OVERDUE
     }
@@ -57,7 +66,11 @@ final class Watchdog {
                 quietLooks = 0;
             }
             isAsleep = false;
-            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : LOOK_NANOS);
+            LockSupport.parkNanos(switch (worst) {
+case IDLE, BETWEEN_TURNS -> GLANCE_NANOS;
+case BUSY -> LOOK_NANOS;
+case OVERDUE -> URGENT_LOOK_NANOS;
+});
         }
     }
 
