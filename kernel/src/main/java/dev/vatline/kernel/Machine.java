@@ -198,6 +198,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public long nearestWaiterMillis() {
+        return hosting.clients.dueMillis() <= store.timeMillis() ? 0 : protocol.links.nearestDueMillis();
+    }
+
+    @Override
     public boolean isLinkBehind() {
         return protocol.links.isAnyBehind();
     }

@@ -44,6 +44,11 @@ public record Settings(
         return 4 * lazyMillis;
     }
 
+    /** A lazy packet that is due within this time leaves with a seal, so that it needs no commit of its own. */
+    public long earlyMillis() {
+        return lazyMillis / 10;
+    }
+
     /** As {@link #cachedRows}, or fewer if the heap has no room for so many. */
     public int rowsInMemory() {
         return (int) Math.min(cachedRows, caps.mostCachedRows());

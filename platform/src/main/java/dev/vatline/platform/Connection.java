@@ -37,6 +37,9 @@ public interface Connection {
     /** Bytes that were sent and have not left yet. */
     long backlogBytes();
 
+    /** Has its packets read at once even while its loop {@linkplain Loop#doze dozes}. */
+    default void markUrgent() {}
+
     /** Whether the other side is in this process, and so cannot fall silent while this side runs. */
     default boolean isLocal() {
         return false;

@@ -32,6 +32,12 @@ public interface Loop {
         offload(work, then);
     }
 
+    /**
+     * For this long, packets and timers may wait a millisecond or so for each other, and share one waking of the thread.
+     * Tasks and {@linkplain Connection#markUrgent urgent} connections do not wait.
+     */
+    default void doze(long nanos) {}
+
     /** Says that the caller is about to change this loop's state. The simulator fails a run in which another loop does. */
     default void requireOwner() {}
 

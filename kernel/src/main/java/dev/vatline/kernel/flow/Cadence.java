@@ -11,8 +11,14 @@ final class Cadence {
     /** The rate and the round trip are averaged over about this long. */
     private static final double MEMORY_NANOS = 100_000_000;
 
-    /** At 10,000 turns a second, batches are 2.5 ms apart. */
-    private static final double NANOS_PER_TURN_A_SECOND = 250;
+    /** At 10,000 turns a second, batches are 4 ms apart. */
+    private static final double NANOS_PER_TURN_A_SECOND = 400;
+
+    /** A longer wait saves little more, and adds half of itself to each hop. */
+    private static final long LONGEST_NANOS = 5_000_000;
+
+    /** With fewer turns than this in the longest wait, a kernel is quiet. */
+    private static final int FEW_TURNS = 2;
 
     /** A client counts as near. Callers that are near and wait for each answer would lose far more than a longer batch saves. */
     private static final int ROUND_TRIP_PARTS = 8;
@@ -33,11 +39,24 @@ final class Cadence {
         }
     }
 
+    /**
+     * As {@link #nanos()}, for a batch that only peers this far away are waiting for. A kernel that is neither quiet nor
+     * busy thus commits at once for its neighbours and clients, and packets that have far to go ride on those commits.
+     */
+    long nanos(long roundTripMillis) {
+        boolean isQuiet = turns / MEMORY_NANOS * LONGEST_NANOS < FEW_TURNS;
+        return isQuiet ? 0 : Math.max(nanos(), (long) affordableNanos((double) roundTripMillis * 1e6));
+    }
+
     /** The least time from one seal to the next. There is no wait in which no further turn is expected. */
     long nanos() {
         double turnsPerNano = turns / MEMORY_NANOS;
-        double affordableNanos = roundTripsNanos / Math.max(1, packets) / ROUND_TRIP_PARTS;
+        double affordableNanos = affordableNanos(roundTripsNanos / Math.max(1, packets));
         double nanos = Math.min(turnsPerNano * 1e9 * NANOS_PER_TURN_A_SECOND, affordableNanos);
         return nanos * turnsPerNano < 1 ? 0 : (long) nanos;
+    }
+
+    private static double affordableNanos(double roundTripNanos) {
+        return Math.min(roundTripNanos / ROUND_TRIP_PARTS, LONGEST_NANOS);
     }
 }

@@ -52,6 +52,11 @@ public final class Gathering {
         interruptedNanos += nanos;
     }
 
+    /** The next batch is not due for at least this long after the last. */
+    public long cadenceNanos() {
+        return cadence.nanos();
+    }
+
     public void committed() {
         committing--;
     }
@@ -64,10 +69,11 @@ public final class Gathering {
      * Zero or less if the next batch is due. A commit can make it due sooner.
      *
      * @param isBehind whether the kernel has work that it could do instead of sealing
+     * @param roundTripMillis to the nearest of those who wait for the batch
      */
-    public long remainingNanos(long nowNanos, boolean isBehind) {
+    public long remainingNanos(long nowNanos, boolean isBehind, long roundTripMillis) {
         long behindNanos = isBehind ? Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS) : 0;
-        return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos()) - (nowNanos - sealedNanos);
+        return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos(roundTripMillis)) - (nowNanos - sealedNanos);
     }
 
     private long usualNanos() {

@@ -85,6 +85,10 @@ final class Link {
         return Math.min(transmitMillis, probeMillis);
     }
 
+    long roundTripMillis() {
+        return pacer.roundTripMillis();
+    }
+
     /** How long frames have waited with no acknowledgment of any. */
     long stalledMillis(long nowMillis) {
         return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
@@ -165,7 +169,7 @@ final class Link {
             asks = true;
             transmitBy(nowMillis, true);
         }
-        if (transmitMillis > nowMillis) {
+        if (transmitMillis > nowMillis + settings.earlyMillis()) {
             return;
         }
         if (nowMillis - windowMillis >= Grants.LAPSE_MILLIS) {

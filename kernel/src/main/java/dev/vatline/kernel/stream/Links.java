@@ -58,6 +58,7 @@ public final class Links {
     private final Deque<Envelope> returned = new ArrayDeque<>();
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
+    private long nearestDueMillis = Long.MAX_VALUE;
     private long nowMillis;
 
     /** @param waitingWork how many turns and other tasks could run now */
@@ -355,13 +356,18 @@ public final class Links {
         return Math.min(linkMillis, grants.dueMillis(nowMillis));
     }
 
+    /** The shortest round trip of the links that have just been given something to send at once, or zero. */
+    public long nearestDueMillis() {
+        return nearestDueMillis == Long.MAX_VALUE ? 0 : nearestDueMillis;
+    }
+
     /** Stores the new frames, and puts out the packets that are due. */
     public void seal(List<Output> outputs) {
         grants.grant(nowMillis, peer -> {
             link(peer).oweReport(nowMillis, true);
             touch(link(peer));
         });
-        while (!waiting.isEmpty() && waiting.first().scheduledMillis <= nowMillis) {
+        while (!waiting.isEmpty() && waiting.first().scheduledMillis <= nowMillis + settings.earlyMillis()) {
             touch(waiting.first());
         }
         for (Link link : touched) {
@@ -381,6 +387,7 @@ public final class Links {
         }
         doubts.seal();
         touched.clear();
+        nearestDueMillis = Long.MAX_VALUE;
         touchedDueMillis = Long.MAX_VALUE;
     }
 
@@ -482,5 +489,8 @@ public final class Links {
             touched.add(link);
         }
         touchedDueMillis = Math.min(touchedDueMillis, link.dueMillis());
+        if (link.dueMillis() <= nowMillis) {
+            nearestDueMillis = Math.min(nearestDueMillis, link.roundTripMillis());
+        }
     }
 }

@@ -333,7 +333,7 @@ public final class KernelDriver {
         boolean isFull =
                 pressure.portion.isSpent() || pressure.clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
         if (isFull || kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty()) {
-            long gatherNanos = gathering.remainingNanos(loop.steadyNanos(), hasMoreWork);
+            long gatherNanos = gathering.remainingNanos(loop.steadyNanos(), hasMoreWork, kernel.nearestWaiterMillis());
             isWaitingForLog = gatherNanos > 0 && !isFull;
             if (!isWaitingForLog) {
                 seal();
@@ -374,6 +374,7 @@ public final class KernelDriver {
         unsealedBytes = 0;
 
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs);
+        loop.doze(gathering.cadenceNanos());
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {

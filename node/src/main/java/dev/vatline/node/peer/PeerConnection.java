@@ -52,6 +52,9 @@ final class PeerConnection implements Connection.Listener, Sender {
         isAnswered = !isDialled;
         openedMillis = channels.loop.steadyMillis();
         connection = open.apply(this);
+        if (lane == Lane.REPLICATION) {
+            connection.markUrgent();
+        }
     }
 
     @Override

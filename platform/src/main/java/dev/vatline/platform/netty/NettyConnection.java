@@ -48,6 +48,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private volatile boolean closing;
     private volatile boolean ended;
 
+    private volatile boolean urgent;
+    private @Nullable Runnable stopWaking;
     private @Nullable Channel channel;
     private @Nullable Listener listener;
     private @Nullable String reason;
@@ -79,6 +81,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     @Override
     public final long backlogBytes() {
         return ended ? 0 : writer.backlogBytes();
+    }
+
+    @Override
+    public final void markUrgent() {
+        urgent = true;
     }
 
     @Override
@@ -161,6 +168,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         } else {
             Channel moving = Objects.requireNonNull(channel);
             suspended = true;
+            stopWaking();
             afterWrites = () -> {
                 // A loop that is stopping closes its channels, and takes no more tasks.
                 if (!moving.eventLoop().isShuttingDown()) {
@@ -259,7 +267,15 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
     }
 
+    private void stopWaking() {
+        if (stopWaking != null) {
+            stopWaking.run();
+            stopWaking = null;
+        }
+    }
+
     private void end() {
+        stopWaking();
         leaveIntake();
         ended = true;
         closing = true;
@@ -379,6 +395,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
             readNanos = intake == null ? readNanos : loop.steadyNanos();
             if (ended) {
                 reader.discard();
+            } else if (urgent && stopWaking == null && !suspended) {
+                stopWaking = loop.wakeFor(context.channel());
             }
             deliver();
             if (!suspended && !closing && listener != null && reader.isInPacket()) {

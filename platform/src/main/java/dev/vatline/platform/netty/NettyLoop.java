@@ -1,5 +1,6 @@
 package dev.vatline.platform.netty;
 
+import io.netty.channel.Channel;
 import dev.vatline.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -96,6 +97,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void doze(long nanos) {
+        rounds.doze(nanos);
+    }
+
+    /** As {@link Rounds#wakeFor}. */
+    Runnable wakeFor(Channel channel) {
+        return rounds.wakeFor(channel);
+    }
+
+    @Override
     public long steadyNanos() {
         return System.nanoTime();
     }
@@ -155,66 +166,5 @@ public final class NettyLoop implements Loop, AutoCloseable {
     static void report(Throwable failure) {
         Thread thread = Thread.currentThread();
         thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
-    }
-
-    private static final class Rounds extends SingleThreadIoEventLoop {
-        final ArrayDeque<Runnable> writes = new ArrayDeque<>();
-
-        private final AtomicInteger addingThreads = new AtomicInteger();
-
-        Rounds(ThreadFactory threads) {
-            super(null, threads, Sockets.poller());
-        }
-
-        @Override
-        protected void addTask(Runnable task) {
-            addingThreads.incrementAndGet();
-            try {
-                super.addTask(task);
-            } finally {
-                addingThreads.decrementAndGet();
-            }
-        }
-
-        /** A thread that found the loop open can add its task after the last round. Netty would warn of that task. */
-        @Override
-        protected boolean confirmShutdown() {
-            while (isShutdown() && addingThreads.get() > 0) {
-                Thread.onSpinWait();
-            }
-            return super.confirmShutdown();
-        }
-
-        @Override
-        protected boolean hasTasks() {
-            return super.hasTasks() || !writes.isEmpty();
-        }
-
-        /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
-        @Override
-        protected boolean runAllTasks(long ignoredTimeoutNanos) {
-            long nowNanos = ticker().nanoTime();
-            for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
-                timer.run();
-            }
-            // Packets whose commit was just heard of would otherwise wait for the next batch's turns and its seal.
-            write();
-            for (int left = pendingTasks(); left > 0; left--) {
-                Runnable task = pollTask();
-                if (task == null) {
-                    break;
-                }
-                runReporting(task);
-            }
-            write();
-            afterRunningAllTasks();
-            return true;
-        }
-
-        private void write() {
-            for (int left = writes.size(); left > 0; left--) {
-                runReporting(writes.remove());
-            }
-        }
     }
 }

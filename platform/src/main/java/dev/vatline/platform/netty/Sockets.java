@@ -29,7 +29,7 @@ final class Sockets {
             "/META-INF/native/libnetty_transport_native_epoll_" + PlatformDependent.normalizedArch() + ".so";
 
     /** Merely asking Netty would make the JVM warn of native access, in a client that has no library to load. */
-    private static final boolean EPOLL = Sockets.class.getResource(EPOLL_LIBRARY) != null && Epoll.isAvailable();
+    static final boolean EPOLL = Sockets.class.getResource(EPOLL_LIBRARY) != null && Epoll.isAvailable();
 
     private static final int UNREACHABLE_MILLIS = 3_000;
     private static final int TCP = 6;

@@ -22,12 +22,23 @@ class PacketCountTest {
 
     @Test
     void aBusyKernelThatAnswersAnotherRegionCommitsOnACadence() {
-        assertThat(commitsForCalls(WEST, 8_000)).isBetween(300L, 550L);
+        assertThat(commitsForCalls(WEST, 8_000)).isBetween(200L, 350L);
     }
 
     @Test
     void aBusyKernelThatAnswersItsOwnRegionDoesNotWait() {
         assertThat(commitsForCalls(OTHER_EAST, 8_000)).isGreaterThan(700);
+    }
+
+    @Test
+    void aLightlyLoadedKernelWaitsOnlyWithPacketsThatHaveFarToGo() {
+        assertThat(commitsForCalls(WEST, 800)).isBetween(150L, 220L);
+        assertThat(commitsForCalls(OTHER_EAST, 800)).isGreaterThan(500);
+    }
+
+    @Test
+    void aQuietKernelCommitsEachCallAtOnce() {
+        assertThat(commitsForCalls(WEST, 300)).isGreaterThan(280);
     }
 
     @Test
@@ -48,7 +59,7 @@ class PacketCountTest {
 
     /** The commits of a kernel in the second second of steady calls to it. */
     private long commitsForCalls(int kernel, int callsPerSecond) {
-        Traffic.Tally tally = client.await(Traffic.create(client, "tally", kernel));
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally" + kernel, kernel));
         long number = 0;
         long before = 0;
         Promise<Long> last = tally.count(++number);

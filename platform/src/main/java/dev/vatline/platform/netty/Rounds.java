@@ -1,0 +1,121 @@
+package dev.vatline.platform.netty;
+
+import io.netty.channel.Channel;
+import dev.vatline.platform.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The thread of a {@link NettyLoop}. */
+final class Rounds extends SingleThreadIoEventLoop {
+    /** The longest that a packet or a timer waits for a loop that dozes. */
+    private static final long DOZE_NANOS = Long.getLong("x.doze", 1000) * 1000;
+
+    final ArrayDeque<Runnable> writes = new ArrayDeque<>();
+
+    private final AtomicInteger addingThreads = new AtomicInteger();
+    private volatile @Nullable UrgentSockets urgent;
+    private long dozeEndNanos = ticker().nanoTime();
+
+    Rounds(ThreadFactory threads) {
+        super(null, threads, Sockets.poller());
+    }
+
+    void doze(long nanos) {
+        dozeEndNanos = ticker().nanoTime() + nanos;
+    }
+
+    /** Lets a channel end any doze, until the result is run. */
+    Runnable wakeFor(Channel channel) {
+        return Sockets.EPOLL ? urgent().add(channel) : () -> {};
+    }
+
+    @Override
+    protected int runIo() {
+        long nowNanos = ticker().nanoTime();
+        long nanos = Math.min(dozeEndNanos - nowNanos, DOZE_NANOS);
+        if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
+            urgent().await(nowNanos + nanos);
+        }
+        return super.runIo();
+    }
+
+    @Override
+    protected void addTask(Runnable task) {
+        addingThreads.incrementAndGet();
+        try {
+            super.addTask(task);
+            UrgentSockets dozing = urgent;
+            if (dozing != null) {
+                dozing.wake();
+            }
+        } finally {
+            addingThreads.decrementAndGet();
+        }
+    }
+
+    /** A thread that found the loop open can add its task after the last round. Netty would warn of that task. */
+    @Override
+    protected boolean confirmShutdown() {
+        while (isShutdown() && addingThreads.get() > 0) {
+            Thread.onSpinWait();
+        }
+        return super.confirmShutdown();
+    }
+
+    @Override
+    protected boolean hasTasks() {
+        return super.hasTasks() || !writes.isEmpty();
+    }
+
+    /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
+    @Override
+    protected boolean runAllTasks(long ignoredTimeoutNanos) {
+        long nowNanos = ticker().nanoTime();
+        for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
+            timer.run();
+        }
+        // Packets whose commit was just heard of would otherwise wait for the next batch's turns and its seal.
+        write();
+        for (int left = pendingTasks(); left > 0; left--) {
+            Runnable task = pollTask();
+            if (task == null) {
+                break;
+            }
+            NettyLoop.runReporting(task);
+        }
+        write();
+        afterRunningAllTasks();
+        return true;
+    }
+
+    private UrgentSockets urgent() {
+        UrgentSockets known = urgent;
+        if (known != null) {
+            return known;
+        }
+        UrgentSockets made = new UrgentSockets(this);
+        terminationFuture().addListener(_ -> made.close());
+        urgent = made;
+        return made;
+    }
+
+    private void write() {
+        for (int left = writes.size(); left > 0; left--) {
+            NettyLoop.runReporting(writes.remove());
+        }
+    }
+}
