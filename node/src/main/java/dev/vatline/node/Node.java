@@ -108,7 +108,7 @@ public final class Node implements Acceptor {
 
         load = new LoadMonitor(machine, shards, tuning.balances());
         PeerRouter peers = shards.first().peers;
-        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning.checkInMillis(), new FromMap());
+        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning, new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);

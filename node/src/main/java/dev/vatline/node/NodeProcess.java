@@ -59,7 +59,7 @@ public final class NodeProcess implements AutoCloseable {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         Charter founding = config.founding();
-        int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
+        int replicas = founding.layout().replicas() * config.tuning().kernels();
         // They are read once, since a renewed file counts only after a restart.
         Map<String, Instant> expiries = config.readCertificateExpiries();
         NodeEnvironment machine = new NodeEnvironment(
@@ -74,7 +74,7 @@ public final class NodeProcess implements AutoCloseable {
                 new Cpu.Real());
 
         Tuning tuning = config.tuning()
-                .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
+                .forHeap(Runtime.getRuntime().maxMemory());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
         node = Node.start(

@@ -11,6 +11,7 @@ import dev.vatline.node.peer.PeerRouter;
  * @param deadAfterMillis how long a node must be absent before its replicas are rebuilt elsewhere
  * @param maxClients how many clients may be connected to this node at once
  * @param balances whether it reports its load, so that work can be moved off it
+ * @param kernels how many kernels it has the cores and the heap to lead
  */
 public record Tuning(
         Settings kernel,
@@ -18,7 +19,7 @@ public record Tuning(
         long deadAfterMillis,
         int maxClients,
         boolean balances,
-        PeerRouter.Options peers) {
+        PeerRouter.Options peers, int kernels) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
 
@@ -29,7 +30,7 @@ public record Tuning(
             int warmNodes,
             boolean secondCopies,
             int maxClients) {
-        this(kernel, checkInMillis, deadAfterMillis, maxClients, true, new PeerRouter.Options(warmNodes, secondCopies));
+        this(kernel, checkInMillis, deadAfterMillis, maxClients, true, new PeerRouter.Options(warmNodes, secondCopies), 1);
     }
 
     public Tuning with(Crowding.Threshold threshold) {
@@ -37,19 +38,23 @@ public record Tuning(
     }
 
     public Tuning with(Settings settings) {
-        return new Tuning(settings, checkInMillis, deadAfterMillis, maxClients, balances, peers);
+        return new Tuning(settings, checkInMillis, deadAfterMillis, maxClients, balances, peers, kernels);
     }
 
     private Tuning with(PeerRouter.Options options) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, balances, options);
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, balances, options, kernels);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, maxClients, balances, peers);
+        return new Tuning(kernel, checkInMillis, millis, maxClients, balances, peers, kernels);
+    }
+
+    public Tuning withKernels(int count) {
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, balances, peers, count);
     }
 
     public Tuning withBalancing(boolean isOn) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, isOn, peers);
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, isOn, peers, kernels);
     }
 
     public Tuning withRunningAhead(boolean isOn) {
@@ -61,9 +66,9 @@ public record Tuning(
     }
 
     /** With the limits on memory that fit this heap. */
-    Tuning forHeap(long heapBytes, int kernels) {
+    Tuning forHeap(long heapBytes) {
         Settings settings = kernel.with(kernel.caps().forHeap(heapBytes, kernels));
         int clients = (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT);
-        return new Tuning(settings, checkInMillis, deadAfterMillis, clients, balances, peers);
+        return new Tuning(settings, checkInMillis, deadAfterMillis, clients, balances, peers, kernels);
     }
 }

@@ -4,9 +4,22 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.platform.wire.ClusterMap;
 
-/** How a cluster spreads its kernels. Only the placement can change once the cluster is founded. */
+/** How a cluster spreads its kernels. Once it is founded the placement can change, and {@code kernelsPerNode} can rise. */
 public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     public static final int MAX_KERNELS_PER_NODE = 64;
+
+    private static final int MOST_KERNELS_UNASKED = 16;
+    private static final long HEAP_BYTES_PER_KERNEL = 512 << 20;
+
+    /** How many kernels suit a machine. A third of its cores go to syncs, checkpoints and the collector. */
+    public static int kernelsFor(int cores, long heapBytes) {
+        return Math.clamp(Math.min(cores * 2L / 3, heapBytes / HEAP_BYTES_PER_KERNEL), 1, MOST_KERNELS_UNASKED);
+    }
+
+    /** With at least this many kernels for each node. */
+    public Layout raisedTo(int kernels) {
+        return new Layout(replicas, placement, Math.clamp(kernels, kernelsPerNode, MAX_KERNELS_PER_NODE));
+    }
 
     public Layout with(Placement next) {
         return new Layout(replicas, next, kernelsPerNode);

@@ -78,6 +78,9 @@ public final class ConfigFile {
             throw top.mistake("region", "differs from " + founder.region() + ", which cluster.nodes gives this node");
         }
         int cores = Runtime.getRuntime().availableProcessors();
+        int kernels = cluster(top).has("kernels_per_node")
+                ? founding.layout().kernelsPerNode()
+                : Layout.kernelsFor(cores, Runtime.getRuntime().maxMemory());
         Section tls = top.section("tls", "authority", "certificate", "key");
         Address listen = founder == null || top.has("listen") ? top.address("listen") : founder.address();
         return new NodeConfig(
@@ -85,7 +88,7 @@ public final class ConfigFile {
                 region,
                 listen,
                 top.path("data"),
-                top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
+                top.number("threads", Math.min(cores, kernels), 1, MAX_THREADS),
                 // Lets `deploy --trusted` run code that the isolation checks refuse. It gains no speed. Off, since any
                 // administrator could then read this node's keys and files. Turn it on only for your own code that
                 // cannot pass those checks. See journal/trusted-programs.md.
@@ -99,7 +102,7 @@ public final class ConfigFile {
                 tracing(top, file),
                 founding,
                 origin(cluster(top)),
-                tuning(top),
+                tuning(top).withKernels(kernels),
                 tuningSection(top).millis("collect_cycles", Duration.ofHours(1).toMillis(), 1000));
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import java.util.List;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -24,6 +25,7 @@ final class CheckIns {
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
+    private final Map<Integer, Integer> roomForKernels = new HashMap<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private long regionReturnedMillis;
@@ -40,6 +42,19 @@ final class CheckIns {
     void heard(int node, long atMillis) {
         heardMillis.put(node, atMillis);
         absentSinceMillis.remove(node);
+    }
+
+    void hasRoom(int node, int kernels) {
+        roomForKernels.put(node, kernels);
+    }
+
+    /** How many kernels each active node has room to lead. It is zero until all have said. */
+    int leastRoom(List<Member> nodes) {
+        return nodes.stream()
+                .filter(node -> node.standing() == Standing.ACTIVE)
+                .mapToInt(node -> roomForKernels.getOrDefault(node.id(), 0))
+                .min()
+                .orElse(0);
     }
 
     /** Notes what a kernel's leader has said of it. */

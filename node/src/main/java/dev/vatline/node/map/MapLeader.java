@@ -126,6 +126,7 @@ public final class MapLeader {
     void reported(int node, PeerMessage.CheckIn checkIn) {
 
         measurements.add(node, checkIn.load());
+        roll.hasRoom(node, checkIn.roomForKernels());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
         folders.compare(node, latest.map(), checkIn.led(), BitSet.valueOf(checkIn.filled()));

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.Tuning;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
@@ -73,7 +74,7 @@ public final class MapSync implements MapLeader.Outlet {
     private final Storage storage;
     private final Channels channels;
     private final Routes routes;
-    private final long checkInMillis;
+    private final Tuning tuning;
     private final Listener listener;
     private final KernelPasts pasts;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
@@ -97,13 +98,13 @@ public final class MapSync implements MapLeader.Outlet {
             Storage storage,
             KernelPasts pasts,
             PeerRouter peers,
-            long checkInMillis,
+            Tuning tuning,
             Listener listener) {
         this.loop = loop;
         this.self = self;
         this.storage = storage;
         this.pasts = pasts;
-        this.checkInMillis = checkInMillis;
+        this.tuning = tuning;
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
@@ -240,7 +241,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load);
+            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, tuning.kernels());
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {
@@ -301,7 +302,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void tick() {
         if (!isStopped) {
-            loop.schedule(checkInMillis * 1_000_000, () -> {
+            loop.schedule(tuning.checkInMillis() * 1_000_000, () -> {
                 tick();
                 save();
             });

@@ -1,5 +1,7 @@
 package dev.vatline.node.map;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.vatline.base.Names;
 import dev.vatline.node.balance.Balancer;
 import dev.vatline.node.balance.Decision;
@@ -86,6 +88,7 @@ final class Planner {
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
         planner.swapLeaders();
+        draft.layout = draft.layout.raisedTo(roll.leastRoom(draft.nodes));
         for (String region : planner.usableByRegion.keySet()) {
             planner.addKernels(region);
             planner.evenReplicas(region);
@@ -266,11 +269,26 @@ final class Planner {
     /** The nodes for one more kernel of a region, or none if there are too few. */
     private List<Integer> chooseReplicas(String region) {
         List<Integer> replicas = new ArrayList<>();
-        usable(region).stream().min(fewest(ledBy)).ifPresent(replicas::add);
+        Set<Integer> crowded = leadersOnTheNextLoop();
+        usable(region).stream()
+                .min(Comparator.comparing(loads::isAvoided)
+                        .thenComparing(node -> crowded.contains(node) || ledBy[node] >= draft.layout.kernelsPerNode())
+                        .thenComparing(fewest(ledBy)))
+                .ifPresent(replicas::add);
         for (String other : followerRegions(region)) {
             emptiest(other, replicas, zones.mayJoin(replicas, other)).ifPresent(replicas::add);
         }
         return replicas.size() < draft.layout.replicas() ? List.of() : replicas;
+    }
+
+    /** The nodes on which the next new kernel would share a thread with one that they lead. */
+    private Set<Integer> leadersOnTheNextLoop() {
+        int loops = draft.layout.kernelsPerNode();
+        int next = Charter.loopOf(draft.kernels().size(), loops);
+        return draft.liveKernels().stream()
+                .filter(seat -> Charter.loopOf(seat.kernel(), loops) == next && !retirements.isClosed(seat.kernel()))
+                .map(seat -> seat.replicas().getFirst())
+                .collect(Collectors.toSet());
     }
 
     private List<String> followerRegions(String region) {

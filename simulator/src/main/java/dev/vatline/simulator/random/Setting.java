@@ -299,6 +299,9 @@ public record Setting(
             // Copies in escrow save most of the frames whose loss would strand others.
             tuning = new Tuning(Settings.DEFAULT, 200, 1000, 32, false, 100);
         }
+        if (!isTimed && regions * nodesPerRegion <= 3 && seed % 7 == 3) {
+            tuning = tuning.withKernels(2);
+        }
         if (losesPairs()) {
             // Replicas that were rebuilt elsewhere could give a pair the map.
             tuning = tuning.withDeadAfterMillis(Tuning.DEFAULT.deadAfterMillis());

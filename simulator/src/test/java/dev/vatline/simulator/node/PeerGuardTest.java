@@ -76,7 +76,7 @@ class PeerGuardTest {
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
         assertRefused(
                 "west-0",
-                new PeerMessage.CheckIn(List.of(), new byte[0], new byte[0], false, LoadReport.NONE),
+                new PeerMessage.CheckIn(List.of(), new byte[0], new byte[0], false, LoadReport.NONE, 1),
                 "not a hello");
     }
 
