@@ -33,10 +33,10 @@ public interface Loop {
     }
 
     /**
-     * For this long, packets and timers may wait a millisecond or so for each other, and share one waking of the thread.
+     * For this long, packets and timers may wait {@code napNanos} for each other, and share one waking of the thread.
      * Tasks and {@linkplain Connection#markUrgent urgent} connections do not wait.
      */
-    default void doze(long nanos) {}
+    default void doze(long nanos, long napNanos) {}
 
     /** Says that the caller is about to change this loop's state. The simulator fails a run in which another loop does. */
     default void requireOwner() {}

@@ -39,6 +39,9 @@ public final class KernelDriver {
     /** The most turns in one step, which time usually ends sooner. The loop's other kernels and sockets get their turn between steps. */
     private static final int STEP_BUDGET = 4096;
 
+    /** Until its next batch is due, a busy kernel takes input this often. What is left to run at the end delays the seal. */
+    private static final long NAP_NANOS = 1_500_000;
+
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
 
     /** The cluster's time can jump, so no sleep is longer. */
@@ -374,7 +377,7 @@ public final class KernelDriver {
         unsealedBytes = 0;
 
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs);
-        loop.doze(gathering.cadenceNanos());
+        loop.doze(gathering.cadenceNanos(), NAP_NANOS);
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {

@@ -97,8 +97,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void doze(long nanos) {
-        rounds.doze(nanos);
+    public void doze(long nanos, long napNanos) {
+        rounds.doze(nanos, napNanos);
     }
 
     /** As {@link Rounds#wakeFor}. */

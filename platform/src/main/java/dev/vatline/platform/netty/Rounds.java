@@ -21,20 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread of a {@link NettyLoop}. */
 final class Rounds extends SingleThreadIoEventLoop {
-    /** The longest that a packet or a timer waits for a loop that dozes. */
-    private static final long DOZE_NANOS = Long.getLong("x.doze", 1000) * 1000;
-
     final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
+    private long napNanos;
     private long dozeEndNanos = ticker().nanoTime();
 
     Rounds(ThreadFactory threads) {
         super(null, threads, Sockets.poller());
     }
 
-    void doze(long nanos) {
+    void doze(long nanos, long napNanos) {
+ this.napNanos = napNanos;
         dozeEndNanos = ticker().nanoTime() + nanos;
     }
 
@@ -46,7 +45,7 @@ final class Rounds extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         long nowNanos = ticker().nanoTime();
-        long nanos = Math.min(dozeEndNanos - nowNanos, DOZE_NANOS);
+        long nanos = Math.min(dozeEndNanos - nowNanos, napNanos);
         if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
             urgent().await(nowNanos + nanos);
         }

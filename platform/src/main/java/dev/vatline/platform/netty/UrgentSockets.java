@@ -30,8 +30,8 @@ final class UrgentSockets {
         }
 
         @Override
-        public long delayNanos(long nowNanos) {
-            return Math.max(0, deadlineNanos - nowNanos);
+        public long delayNanos(long ignoredSystemNanos) {
+            return Math.max(0, deadlineNanos - loop.ticker().nanoTime());
         }
     }
 

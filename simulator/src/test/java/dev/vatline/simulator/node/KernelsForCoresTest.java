@@ -26,7 +26,7 @@ class KernelsForCoresTest {
         World world = World.plan().regions("east").tuning(Tuning.DEFAULT.withKernels(6)).start();
         world.run(Duration.ofSeconds(10));
 
-        assertThat(world.nodes().getFirst().node().charter().map().kernels())
+        assertThat(world.nodes().getFirst().charter().map().kernels())
                 .extracting(seat -> List.of(seat.replicas().getFirst(), Charter.loopOf(seat.kernel(), 6)))
                 .hasSize(18)
                 .doesNotHaveDuplicates();

@@ -1,0 +1,47 @@
+package dev.vatline.platform.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.vatline.platform.Connection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class DozeTest extends TwoNodes {
+    @Test
+    void aDozingLoopWakesOnlyForTasksAndUrgentConnections() throws Exception {
+        assumeTrue(Sockets.EPOLL);
+        listen(collecting());
+        Connection ordinary = dial(ann);
+        Inbox ordinaryInbox = arrival().inbox();
+        Connection urgent = dial(ann);
+        Arrival urgentEnd = arrival();
+        urgentEnd.connection().markUrgent();
+        urgent.send(numbered(1, 4));
+        urgentEnd.inbox().next();
+
+        doze(TimeUnit.HOURS.toNanos(1));
+        ordinary.send(numbered(2, 4));
+        assertThat(ordinaryInbox.packets.poll(100, TimeUnit.MILLISECONDS)).isNull();
+
+        urgent.send(numbered(3, 4));
+        assertThat(numberOf(urgentEnd.inbox().next())).isEqualTo(3);
+        doze(0);
+        assertThat(numberOf(ordinaryInbox.next())).isEqualTo(2);
+    }
+
+    private void doze(long nanos) throws Exception {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        // By the time of this timer, the waking that brought its task has been used up.
+        Runnable begin = () -> {
+            bobLoop.doze(nanos, nanos);
+            done.complete(null);
+        };
+        bobLoop.execute(() -> {
+            bobLoop.doze(0, 0);
+            bobLoop.schedule(TimeUnit.MILLISECONDS.toNanos(200), begin);
+        });
+        done.get(20, TimeUnit.SECONDS);
+    }
+}
