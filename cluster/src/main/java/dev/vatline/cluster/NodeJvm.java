@@ -1,12 +1,12 @@
 package dev.vatline.cluster;
 
-import java.nio.file.Files;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,12 @@ final class NodeJvm {
      * be given. With one processor it takes the serial collector, unless the plan names another.
      */
     private static final List<String> CROWD_OPTIONS = List.of(
-            "-Xms16m", "-XX:MinHeapFreeRatio=40", "-Dio.netty.allocator.lowMemory=true", "-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
+            "-Xms16m",
+            "-XX:MinHeapFreeRatio=40",
+            "-Dio.netty.allocator.lowMemory=true",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:-AlwaysActAsServerClassMachine",
+            "-XX:TieredStopAtLevel=1");
 
     private static final int MOST_WITHOUT_CROWDING = 32;
     private static final int MOST_PER_CORE = 4;

@@ -56,7 +56,8 @@ class LinksTest {
     void anAcknowledgmentWaitsForOtherTrafficAndIsNotItselfAnswered() {
         receiver.receive(0, call("m"));
         assertThat(step(receiver, 0)).isEmpty();
-        assertThat(step(receiver, SETTINGS.quietAcknowledgmentMillis() - SETTINGS.earlyMillis() - 1)).isEmpty();
+        assertThat(step(receiver, SETTINGS.quietAcknowledgmentMillis() - SETTINGS.earlyMillis() - 1))
+                .isEmpty();
         Output.ForKernel acknowledgment =
                 step(receiver, SETTINGS.quietAcknowledgmentMillis()).getFirst();
         assertThat(acknowledgment.awaited()).isFalse();

@@ -73,8 +73,7 @@ public final class NodeProcess implements AutoCloseable {
                         config.web() == null ? 0 : config.web().listen().port(), expiries),
                 new Cpu.Real());
 
-        Tuning tuning = config.tuning()
-                .forHeap(Runtime.getRuntime().maxMemory());
+        Tuning tuning = config.tuning().forHeap(Runtime.getRuntime().maxMemory());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
         node = Node.start(

@@ -19,7 +19,8 @@ public record Tuning(
         long deadAfterMillis,
         int maxClients,
         boolean balances,
-        PeerRouter.Options peers, int kernels) {
+        PeerRouter.Options peers,
+        int kernels) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
 
@@ -30,7 +31,14 @@ public record Tuning(
             int warmNodes,
             boolean secondCopies,
             int maxClients) {
-        this(kernel, checkInMillis, deadAfterMillis, maxClients, true, new PeerRouter.Options(warmNodes, secondCopies), 1);
+        this(
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                maxClients,
+                true,
+                new PeerRouter.Options(warmNodes, secondCopies),
+                1);
     }
 
     public Tuning with(Crowding.Threshold threshold) {

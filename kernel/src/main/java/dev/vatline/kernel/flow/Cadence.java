@@ -17,19 +17,24 @@ final class Cadence {
     /** A longer wait saves little more, and adds half of itself to each hop. */
     private static final long LONGEST_NANOS = 5_000_000;
 
-    /** With fewer turns than this in the longest wait, a kernel is quiet. */
-    private static final int FEW_TURNS = 2;
+    /** With fewer turns than this in about the last second, a kernel is quiet and never waits, even in a burst. */
+    private static final int QUIET_TURNS = 400;
+
+    private static final double SECOND_NANOS = 1e9;
 
     /** A client counts as near. Callers that are near and wait for each answer would lose far more than a longer batch saves. */
     private static final int ROUND_TRIP_PARTS = 8;
 
     private long sealedNanos;
     private double turns;
+    private double turnsOfSecond;
     private double packets;
     private double roundTripsNanos;
 
     void sealed(long nowNanos, long batchTurns, List<Output> outputs) {
-        double kept = MEMORY_NANOS / (MEMORY_NANOS + (double) Math.abs(nowNanos - sealedNanos));
+        double gapNanos = (double) Math.abs(nowNanos - sealedNanos);
+        turnsOfSecond = turnsOfSecond * Math.max(0, 1 - gapNanos / SECOND_NANOS) + (double) batchTurns;
+        double kept = MEMORY_NANOS / (MEMORY_NANOS + gapNanos);
         sealedNanos = nowNanos;
         turns = turns * kept + (double) batchTurns;
         packets = packets * kept + outputs.size();
@@ -44,16 +49,19 @@ final class Cadence {
      * busy thus commits at once for its neighbours and clients, and packets that have far to go ride on those commits.
      */
     long nanos(long roundTripMillis) {
-        boolean isQuiet = turns / MEMORY_NANOS * LONGEST_NANOS < FEW_TURNS;
-        return isQuiet ? 0 : Math.max(nanos(), (long) affordableNanos((double) roundTripMillis * 1e6));
+        return isQuiet() ? 0 : Math.max(nanos(), (long) affordableNanos((double) roundTripMillis * 1e6));
     }
 
     /** The least time from one seal to the next. There is no wait in which no further turn is expected. */
     long nanos() {
         double turnsPerNano = turns / MEMORY_NANOS;
         double affordableNanos = affordableNanos(roundTripsNanos / Math.max(1, packets));
-        double nanos = Math.min(turnsPerNano * 1e9 * NANOS_PER_TURN_A_SECOND, affordableNanos);
-        return nanos * turnsPerNano < 1 ? 0 : (long) nanos;
+        double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
+        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) nanos;
+    }
+
+    private boolean isQuiet() {
+        return turnsOfSecond < QUIET_TURNS;
     }
 
     private static double affordableNanos(double roundTripNanos) {

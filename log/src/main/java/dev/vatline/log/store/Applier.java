@@ -53,7 +53,8 @@ public final class Applier {
      * otherwise have to bring the store's code and tables into the processor's cache.
      */
     public boolean apply(long commitIndex) {
-        if (commitIndex > seenIndex && (commitIndex - seenIndex) * log.entry(commitIndex).length() >= GATHERED_BYTES) {
+        if (commitIndex > seenIndex
+                && (commitIndex - seenIndex) * log.entry(commitIndex).length() >= GATHERED_BYTES) {
             hurry(commitIndex);
         }
         for (long bytes = 0; ; ) {

@@ -1,9 +1,9 @@
 package dev.vatline.log.store;
 
-import java.util.Objects;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. */
@@ -140,7 +140,12 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     /** Takes the bytes of a value of the same length. */
     void overwrite(Cell other) {
-        System.arraycopy(Objects.requireNonNull(other.values), other.valueFrom, Objects.requireNonNull(values), valueFrom, valueLength());
+        System.arraycopy(
+                Objects.requireNonNull(other.values),
+                other.valueFrom,
+                Objects.requireNonNull(values),
+                valueFrom,
+                valueLength());
     }
 
     boolean isDeletion() {

@@ -231,7 +231,8 @@ public final class ReplicaRows {
     }
 
     private boolean isLayerPast(double share) {
-        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * stretch * tuning.checkpointBytes();
+        return active.heapBytes() >= share * tuning.overlayBytes()
+                || loggedBytes >= share * stretch * tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {

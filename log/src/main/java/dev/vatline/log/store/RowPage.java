@@ -31,7 +31,8 @@ final class RowPage {
     private static final int OBJECT_BYTES = 64;
     private static final VarHandle NUMBER = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final VarHandle FOUR_LABELS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle FOUR_LABELS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_LABEL = 0x0001_0001_0001_0001L;
 
     private final byte[] storedKey;

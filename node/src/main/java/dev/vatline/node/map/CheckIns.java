@@ -1,12 +1,12 @@
 package dev.vatline.node.map;
 
-import java.util.List;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

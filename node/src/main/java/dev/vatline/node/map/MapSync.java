@@ -1,9 +1,9 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.Tuning;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
@@ -241,7 +241,8 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            var report = new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, tuning.kernels());
+            var report = new PeerMessage.CheckIn(
+                    pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, tuning.kernels());
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {

@@ -1,7 +1,5 @@
 package dev.vatline.node.map;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.vatline.base.Names;
 import dev.vatline.node.balance.Balancer;
 import dev.vatline.node.balance.Decision;
@@ -26,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

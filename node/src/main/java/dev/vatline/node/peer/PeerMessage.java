@@ -241,7 +241,8 @@ public sealed interface PeerMessage {
      * @param filled a bit for each kernel whose replica there is not empty
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
      */
-    record CheckIn(List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load, int roomForKernels)
+    record CheckIn(
+            List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load, int roomForKernels)
             implements OfMap {}
 
     /**

@@ -12,7 +12,8 @@ final class Watchdog {
      * While no turn is seen running, it looks once in that time for each 128 MiB that a turn would have to fill, within limits.
      * Each waking costs about as much as a call.
      */
-    private static final long GLANCE_NANOS = LOOK_NANOS * Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 4);
+    private static final long GLANCE_NANOS =
+            LOOK_NANOS * Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 4);
 
     private static final long URGENT_LOOK_NANOS = 500_000;
     private static final int QUIET_LOOKS_BEFORE_SLEEP = 20;
@@ -66,11 +67,12 @@ final class Watchdog {
                 quietLooks = 0;
             }
             isAsleep = false;
-            LockSupport.parkNanos(switch (worst) {
-case IDLE, BETWEEN_TURNS -> GLANCE_NANOS;
-case BUSY -> LOOK_NANOS;
-case OVERDUE -> URGENT_LOOK_NANOS;
-});
+            LockSupport.parkNanos(
+                    switch (worst) {
+                        case IDLE, BETWEEN_TURNS -> GLANCE_NANOS;
+                        case BUSY -> LOOK_NANOS;
+                        case OVERDUE -> URGENT_LOOK_NANOS;
+                    });
         }
     }
 

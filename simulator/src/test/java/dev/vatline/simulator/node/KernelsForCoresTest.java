@@ -23,7 +23,10 @@ class KernelsForCoresTest {
 
     @Test
     void nodesWithRoomGetMoreKernelsEachOnALoopOfItsOwn() {
-        World world = World.plan().regions("east").tuning(Tuning.DEFAULT.withKernels(6)).start();
+        World world = World.plan()
+                .regions("east")
+                .tuning(Tuning.DEFAULT.withKernels(6))
+                .start();
         world.run(Duration.ofSeconds(10));
 
         assertThat(world.nodes().getFirst().charter().map().kernels())
@@ -31,6 +34,8 @@ class KernelsForCoresTest {
                 .hasSize(18)
                 .doesNotHaveDuplicates();
         Client client = world.client("east");
-        assertThat(client.await(client.await(Traffic.create(client, "tally", 17)).count(1))).isEqualTo(1);
+        assertThat(client.await(
+                        client.await(Traffic.create(client, "tally", 17)).count(1)))
+                .isEqualTo(1);
     }
 }
