@@ -85,10 +85,8 @@ final class Line implements Connection.Listener {
         address = route.next();
         pulse.dialled();
         owner.dialling();
-        Connection dialled = environment.dialer().dial(address, environment.loop(), this);
-        connection = dialled;
+        connection = connect(address, this);
         reader = new ToClientReader();
-        dialled.send(hello().encode());
     }
 
     /** Makes a new connection to the same node. */
@@ -154,7 +152,8 @@ final class Line implements Connection.Listener {
             case DOUBT -> {
                 if (open && !isIdle && scout == null) {
                     route.replicaBeside(node)
-                            .ifPresent(other -> scout = new Scout(environment, other, hello(), route, this::scouted));
+                            .ifPresent(other -> scout = new Scout(
+                                    environment.loop(), listener -> connect(other, listener), route, this::scouted));
                 }
             }
             case GIVE_UP -> {
@@ -205,8 +204,10 @@ final class Line implements Connection.Listener {
         }
     }
 
-    private ToNode.Hello hello() {
-        return new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion());
+    private Connection connect(Address to, Connection.Listener listener) {
+        Connection dialled = environment.dialer().dial(to, environment.loop(), listener);
+        dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
+        return dialled;
     }
 
     private void scouted(int leader) {

@@ -1,11 +1,11 @@
 package dev.vatline.client;
 
 import dev.vatline.base.MalformedException;
-import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
@@ -22,12 +22,11 @@ final class Scout implements Connection.Listener {
     private long gapNanos;
     private boolean isOver;
 
-    Scout(Environment environment, Address replica, ToNode.Hello hello, KernelChoice route, IntConsumer leaders) {
-        this.loop = environment.loop();
+    Scout(Loop loop, Function<Connection.Listener, Connection> connect, KernelChoice route, IntConsumer leaders) {
+        this.loop = loop;
         this.route = route;
         this.leaders = leaders;
-        connection = environment.dialer().dial(replica, loop, this);
-        connection.send(hello.encode());
+        connection = connect.apply(this);
     }
 
     void end() {
