@@ -15,17 +15,21 @@ import java.util.List;
 
 /** Forgets a session's idempotency keys once their lifetimes are over. While it has any, one saved step goes over them in {@linkplain KeySweep passes}. */
 record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuations, long lifetimeMillis) {
-    /** The key of a row that is there while the session has that step. */
+    /** The key of a row that is there while the session has that step. It is empty if no lifetime has begun since the last pass did. */
     private static final byte[] SWEEPING = {SessionRows.SWEEP};
 
+    private static final Value HAS_NEW_KEYS = new Value(new byte[1], Value.EMPTY.references());
     private static final byte[] FIRST_KEY = {SessionRows.ONCE};
     private static final byte[] PAST_KEYS = {SessionRows.REPEATED + 1};
 
     /** A key's lifetime has just begun. */
     void begin(long session) {
-        if (heap.row(session, SWEEPING) == null) {
-            heap.put(session, session, SWEEPING, Value.EMPTY);
+        Value state = heap.row(session, SWEEPING);
+        if (state == null) {
             schedule(session, lifetimeMillis, FIRST_KEY, KeySweep.START);
+        }
+        if (!HAS_NEW_KEYS.equals(state)) {
+            heap.put(session, session, SWEEPING, HAS_NEW_KEYS);
         }
     }
 
@@ -33,7 +37,11 @@ record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuation
     void resume(long session, byte[] message) {
         Decoder in = new Decoder(message);
         var _ = in.tag();
-        List<Delivery.SavedRow> page = heap.rows(session, in.bytes(), PAST_KEYS, KeySweep.PAGE_KEYS, false);
+        byte[] from = in.bytes();
+        if (Arrays.equals(from, FIRST_KEY)) {
+            heap.put(session, session, SWEEPING, Value.EMPTY);
+        }
+        List<Delivery.SavedRow> page = heap.rows(session, from, PAST_KEYS, KeySweep.PAGE_KEYS, false);
         KeySweep sweep = new KeySweep(in.number(), in.number());
         for (Delivery.SavedRow row : page) {
             SavedKey key = row.key()[0] == SessionRows.ONCE && !WaitingKeys.owns(row.value())
@@ -49,7 +57,7 @@ record KeyExpiry(Store store, Leaps leaps, Heap heap, Continuations continuation
         if (page.size() == KeySweep.PAGE_KEYS) {
             byte[] last = page.getLast().key();
             schedule(session, 0, Arrays.copyOf(last, last.length + 1), sweep);
-        } else if (heap.rows(session, FIRST_KEY, PAST_KEYS, 1, false).isEmpty()) {
+        } else if (sweep.hasLeftNone() && Value.EMPTY.equals(heap.row(session, SWEEPING))) {
             heap.put(session, session, SWEEPING, null);
         } else {
             schedule(session, sweep.pauseMillis(store.timeMillis(), lifetimeMillis), FIRST_KEY, KeySweep.START);

@@ -33,9 +33,13 @@ public record KeySweep(long oldestMillis, long newestMillis) {
         return new KeySweep(Math.min(oldestMillis, sinceMillis), Math.max(newestMillis, sinceMillis));
     }
 
+    public boolean hasLeftNone() {
+        return oldestMillis > newestMillis;
+    }
+
     /** From the end of this pass to the next. */
     public long pauseMillis(long nowMillis, long lifetimeMillis) {
-        if (oldestMillis > newestMillis) {
+        if (hasLeftNone()) {
             return lifetimeMillis;
         }
         long slackMillis = Math.ceilDiv(lifetimeMillis, PASSES_IN_A_LIFETIME);

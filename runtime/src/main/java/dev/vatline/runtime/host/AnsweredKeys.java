@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's idempotency keys whose calls have ended with plain values. Each is one small row, and one step goes over them all in {@linkplain KeySweep passes}. */
 record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements Steps.OfAnsweredKeys {
-    /** Of an empty row that is there while the host has that step. No holder has this name. */
+    /** Of a row that is there while the host has that step. It is empty if no key has come since the last pass began. No holder has this name. */
     private static final KeyedCalls.Key SWEEPING = new KeyedCalls.Key("", "");
 
     /** @param digestHash of the request's first digest */
@@ -43,10 +43,19 @@ record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements 
                         .number(hash(digests.getFirst()))
                         .bytes(result)
                         .finish());
-        if (!rows.containsKey(SWEEPING)) {
-            rows.put(SWEEPING, new byte[0]);
-            hosts.after(hosts.keyLifetime()).sweepKeys(allKeys(), KeySweep.START);
+        byte[] state = rows.get(SWEEPING);
+        if (state == null) {
+            hosts.after(hosts.keyLifetime()).startKeySweep();
         }
+        if (state == null || state.length == 0) {
+            rows.put(SWEEPING, new byte[1]);
+        }
+    }
+
+    @Override
+    public void startKeySweep() {
+        rows.put(SWEEPING, new byte[0]);
+        sweepKeys(rows.range(new KeyedCalls.Key("", "\0"), null), KeySweep.START);
     }
 
     @Override
@@ -64,16 +73,12 @@ record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements 
         }
         if (page.hasMore()) {
             hosts.after(Duration.ZERO).sweepKeys(page.rest(), sweep);
-        } else if (rows.read(allKeys(), 1).rows().isEmpty()) {
+        } else if (sweep.hasLeftNone() && rows.getOrDefault(SWEEPING, new byte[0]).length == 0) {
             rows.remove(SWEEPING);
         } else {
             hosts.after(Duration.ofMillis(sweep.pauseMillis(hosts.now().toEpochMilli(), lifetimeMillis)))
-                    .sweepKeys(allKeys(), KeySweep.START);
+                    .startKeySweep();
         }
-    }
-
-    private Cursor allKeys() {
-        return rows.range(new KeyedCalls.Key("", "\0"), null);
     }
 
     private static long hash(String digest) {

@@ -94,6 +94,8 @@ interface Steps {
     }
 
     interface OfAnsweredKeys {
+        void startKeySweep();
+
         void sweepKeys(Cursor rest, KeySweep soFar);
     }
 

@@ -10,6 +10,7 @@ import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Modifier;
 import java.time.Duration;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class LoadedProgram implements MeteredCode {
     /** How a {@link ValueException} starts if it is about a field or a method. */
     private static final Pattern MEMBER_AT_FAULT = Pattern.compile("(?:field )?[^ .]+\\.([^ .:]+): ");
+
+    /** Each takes a class. A program with more generates only those that it uses, at their first use. */
+    private static final int MOST_PREPARED_METHODS = 1000;
 
     private final Map<String, ObjectType> durableTypes = new TreeMap<>();
     /** The same, as turns look for them. */
@@ -78,7 +82,11 @@ public final class LoadedProgram implements MeteredCode {
         addDurableTypes(classes, places);
         classNames = classes.stream().map(Class::getName).toList();
         copies = hasLibraries ? new ProgramCopies(this) : null;
-        if (!hasLibraries) {
+        int methods = models.values().stream()
+                .filter(model -> model.flags().has(AccessFlag.INTERFACE))
+                .mapToInt(model -> model.methods().size())
+                .sum();
+        if (!hasLibraries && methods <= MOST_PREPARED_METHODS) {
             durableTypes.values().forEach(ObjectType::prepare);
         }
     }
