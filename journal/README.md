@@ -93,6 +93,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |
 | [Libraries](libraries.md) | Judging a library as it runs, its static caches, saving its types, and vats' logs |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
+| [Changing certificates](changing-certificates.md) | Reading the files again, several authorities, and a company's root |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
 | [Holders' rights](holders-rights.md) | Why a holder's rights only widen, and outlive its tokens |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |

@@ -29,7 +29,7 @@ groups:
       - alert: VatlineCertificateExpiring
         expr: vatline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
-        annotations: { summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Renew it, and restart the node." }
+        annotations: { summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Replace it in its file." }
       - alert: VatlineConnectionOverloaded
         expr: vatline_overloaded_connections > 0
         for: 5m

@@ -185,7 +185,7 @@ test("it stays usable at 600 nodes", async (t) => {
   latest = 2;
   await page.getByText("399 of 600 nodes up").waitFor();
   assert.deepEqual(await page.locator("#problems li").allTextContents(), [
-    "on eu-1, the node certificate expired at 1970-01-01T00:00:00Z. Renew it, and restart the node",
+    "on eu-1, the node certificate expired at 1970-01-01T00:00:00Z. Replace it in its file",
     "eu-78 does not answer at localhost:78",
     "200 nodes in asia do not answer: asia-1, asia-2, asia-3, asia-4, asia-5 and more",
     "201 kernels have no leader: 77, 400, 401, 402, 403 and more",

@@ -14,7 +14,6 @@ import dev.vatline.platform.Network;
 import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
-import dev.vatline.platform.tls.Tls;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.fatal.Culprits;
@@ -24,7 +23,6 @@ import dev.vatline.runtime.program.ProgramCache;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +41,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final long STOP_SECONDS = 10;
 
     private final DataFolder folder;
+    private final NodeCertificates certificates;
     private final List<NettyLoop> loops = new ArrayList<>();
     private final NettyLoop control = NettyLoop.start("vatline-control");
     private final NettyLoop handshakes = NettyLoop.start("vatline-handshakes");
@@ -52,16 +51,17 @@ public final class NodeProcess implements AutoCloseable {
     private final @Nullable Exporter exporter;
     private boolean isClosed;
 
-    private NodeProcess(NodeConfig config, Tls tls, DataFolder folder, @Nullable LastResort resort) {
+    private NodeProcess(
+            NodeConfig config, NodeCertificates certificates, DataFolder folder, @Nullable LastResort resort) {
         this.folder = folder;
-        Network network = new NettyNetwork(tls, injection(config), handshakes);
+        this.certificates = certificates;
+        Network network = new NettyNetwork(certificates.tls, injection(config), handshakes);
         for (int number = 0; number < config.threads(); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         Charter founding = config.founding();
         int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
-        // They are read once, since a renewed file counts only after a restart.
-        Map<String, Instant> expiries = config.readCertificateExpiries();
+
         NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
@@ -70,7 +70,9 @@ public final class NodeProcess implements AutoCloseable {
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
                 () -> Usage.ofThisProcess(
-                        config.web() == null ? 0 : config.web().listen().port(), expiries),
+                        config.web() == null ? 0 : config.web().listen().port(),
+                        certificates.expiries(),
+                        certificates.trust()),
                 new Cpu.Real());
 
         Tuning tuning = config.tuning()
@@ -93,7 +95,8 @@ public final class NodeProcess implements AutoCloseable {
                             config.web(),
                             loops.getFirst(),
                             tuning.kernel().caps().packetBytes(),
-                            expiries);
+                            certificates);
+            certificates.watch();
         } catch (RuntimeException e) {
             stopNode();
             throw e;
@@ -109,11 +112,11 @@ public final class NodeProcess implements AutoCloseable {
     static NodeProcess start(NodeConfig config, @Nullable LastResort resort) {
         HostSettings.requireStandard();
         JdkFiles.read();
-        Tls tls = config.readTls();
+        var certificates = new NodeCertificates(config);
         Charter founding = config.founding();
         DataFolder folder = openData(config);
         try {
-            NodeProcess process = new NodeProcess(config, tls, folder, resort);
+            NodeProcess process = new NodeProcess(config, certificates, folder, resort);
             LOG.info(
                     "Node {} of cluster {} is listening on {}, with its data in {}",
                     config.name(),

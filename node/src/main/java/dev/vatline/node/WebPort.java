@@ -6,7 +6,6 @@ import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
-import dev.vatline.platform.tls.WebTls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.time.Instant;
@@ -41,7 +40,7 @@ public final class WebPort implements AutoCloseable {
      * @param exporter null unless a collector is configured
      * @param dialer reaches any node as a client does, and this one with no socket
      * @param mostPacketBytes the largest packet that a client may send
-     * @param tls gives null for plain HTTP
+     * @param tls is asked for each connection, and gives null for plain HTTP
      */
     public record Site(
             Node node,
@@ -51,7 +50,7 @@ public final class WebPort implements AutoCloseable {
             Dialer dialer,
             int mostPacketBytes,
             Supplier<@Nullable SslContext> tls,
-            Map<String, Instant> certificateExpiries) {}
+            Supplier<Map<String, Instant>> certificateExpiries) {}
 
     private final Site site;
     private final Network.Port port;
@@ -64,7 +63,7 @@ public final class WebPort implements AutoCloseable {
             NodeConfig.Web web,
             NettyLoop loop,
             int mostPacketBytes,
-            Map<String, Instant> certificateExpiries) {
+            NodeCertificates certificates) {
         site = new Site(
                 node,
                 exporter,
@@ -72,8 +71,8 @@ public final class WebPort implements AutoCloseable {
                 web,
                 new WebDialer(node, config, loop),
                 mostPacketBytes,
-                tls(config, web.identity()),
-                certificateExpiries);
+                certificates.forWeb(),
+                certificates::expiries);
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }
@@ -95,18 +94,5 @@ public final class WebPort implements AutoCloseable {
             server = started;
         }
         started.accept(socket);
-    }
-
-    /** The node's own certificate has been checked already. Any other is read now, so that a bad one stops the start. */
-    private static Supplier<@Nullable SslContext> tls(NodeConfig config, NodeConfig.@Nullable Identity identity) {
-        if (identity == null) {
-            return () -> null;
-        }
-        if (identity.equals(
-                new NodeConfig.Identity(config.tls().certificate(), config.tls().key()))) {
-            return () -> WebTls.context(identity.certificate(), identity.key());
-        }
-        SslContext context = WebTls.triedContext(identity.certificate(), identity.key());
-        return () -> context;
     }
 }

@@ -7,6 +7,11 @@ public interface Accepted extends Connection {
 
     Peer peer();
 
+    /** Whether its certificate differs from this node's only in name and key. A company's authority also vouches for much else. */
+    default boolean hasLikeCertificate() {
+        return true;
+    }
+
     /**
      * Says that a client has proved who it is. Until then it may send only a few small packets, and it is closed after
      * a few seconds. A node is admitted from the start. Call it on the connection's loop; when it is called from {@link

@@ -39,6 +39,7 @@ public enum Claim {
     UPGRADE_GUARDS("an unfit upgrade is refused, and one out of reach waits"),
     RELEASE_FORMS("a later release uses its new forms once the cluster's version is raised, and no sooner"),
     RELEASE_GUARDS("a release without the cluster's version is refused, and so is a version that a node may lack"),
+    ROTATION("nodes take up changed certificates while they serve, and status says how far that has come"),
     MEMBERSHIP("replicas are where a change of nodes should leave them"),
     MEMBERSHIP_GUARDS("an unsafe change of nodes is refused"),
     TWINS("of two processes under one name, one ends"),

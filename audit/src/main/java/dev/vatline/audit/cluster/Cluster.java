@@ -195,7 +195,7 @@ public final class Cluster {
         }
     }
 
-    Path authority() {
+    public Path authority() {
         return folder.resolve("cluster/authority.pem");
     }
 

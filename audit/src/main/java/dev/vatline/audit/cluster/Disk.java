@@ -71,7 +71,7 @@ public final class Disk {
         shell("cp", "-Rp", folder.toString(), to.toString());
     }
 
-    static void move(Path folder, Path to) {
+    public static void move(Path folder, Path to) {
         shell("mv", folder.toString(), to.toString());
     }
 

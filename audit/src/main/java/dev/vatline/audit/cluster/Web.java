@@ -1,6 +1,7 @@
 package dev.vatline.audit.cluster;
 
 import dev.vatline.audit.check.WebReply;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -8,14 +9,17 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +32,22 @@ public final class Web {
 
     private final Path authority;
     private final Path javaScript;
-    private final HttpClient http;
+    private final Map<String, HttpClient> byAuthorities = new ConcurrentHashMap<>();
 
     /** Takes the program that calls through the package {@code capnweb}. */
     Web(Path authority, Path javaScript) {
         this.authority = authority;
         this.javaScript = javaScript;
-        http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NORMAL)
-                .sslContext(trusting(authority))
-                .build();
+    }
+
+    private HttpClient http() {
+        return byAuthorities.computeIfAbsent(
+                Disk.read(authority),
+                authorities -> HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .followRedirects(HttpClient.Redirect.NORMAL)
+                        .sslContext(trusting(authorities))
+                        .build());
     }
 
     public WebReply post(Node node, String token, @Nullable String key, String json) {
@@ -49,7 +58,7 @@ public final class Web {
         if (key != null) {
             request.header("Idempotency-Key", key);
         }
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        return http().sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> new WebReply(
                         node.name(), response.statusCode(), response.body().strip()))
                 .exceptionally(error -> new WebReply(node.name(), WebReply.NO_ANSWER, error.toString()))
@@ -59,7 +68,7 @@ public final class Web {
     /** Opens a WebSocket, and returns its end. */
     public CompletableFuture<String> openSocket(Node node, String token) {
         CompletableFuture<String> end = new CompletableFuture<>();
-        Waiting.join(http.newWebSocketBuilder()
+        Waiting.join(http().newWebSocketBuilder()
                 .header("Authorization", "Bearer " + token)
                 .buildAsync(URI.create(node.web().replace("https", "wss") + "/rpc"), new WebSocket.Listener() {
                     @Override
@@ -88,12 +97,13 @@ public final class Web {
         return Launcher.lastJson(reply);
     }
 
-    private static SSLContext trusting(Path authority) {
-        try (InputStream pem = Files.newInputStream(authority)) {
+    private static SSLContext trusting(String authorities) {
+        try (InputStream pem = new ByteArrayInputStream(authorities.getBytes(StandardCharsets.US_ASCII))) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            store.setCertificateEntry(
-                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                store.setCertificateEntry("authority-" + store.size(), each);
+            }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(store);
             SSLContext context = SSLContext.getInstance("TLS");

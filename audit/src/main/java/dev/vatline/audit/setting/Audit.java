@@ -27,6 +27,7 @@ public final class Audit {
             new ForgottenPasts(),
             new FewerKernels(),
             new Rolling(),
+            new Rotation(),
             new Backups(),
             new Backlog(),
             new LargeValues(),

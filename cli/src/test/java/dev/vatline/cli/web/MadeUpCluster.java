@@ -15,6 +15,7 @@ import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.node.telemetry.CommitBuckets;
+import dev.vatline.node.telemetry.TrustReport;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
@@ -107,7 +108,14 @@ final class MadeUpCluster {
                         0,
                         0,
                         0,
-                        new Usage(0, 0, 0, 0, 0, List.of(new CertificateExpiry("node", 0, leftMillis(id))))),
+                        new Usage(
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                List.of(new CertificateExpiry("node", 0, leftMillis(id))),
+                                TrustReport.NONE)),
                 new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
                 new VersionReport(Versions.FIRST, Versions.FIRST));

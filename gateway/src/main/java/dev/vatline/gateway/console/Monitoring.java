@@ -89,7 +89,9 @@ public final class Monitoring {
         out.gauge(
                 "vatline_certificate_expiry_timestamp_seconds",
                 "When a certificate that this node started with expires.");
-        site.certificateExpiries().forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
+        site.certificateExpiries()
+                .get()
+                .forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
         NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
         Exporter exporter = site.exporter();

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +26,17 @@ final class Lobby {
     final WebRoutes routes;
     final NettyLoop loop;
 
-    private final @Nullable SslContext tls;
+    private final Supplier<@Nullable SslContext> certificates;
     private final int mostStrangers;
     private final int mostAdmitted;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private final Inflow inflow;
     private int admitted;
 
-    Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop, UnsavedMessages unsaved) {
+    Lobby(WebPort.Site site, WebRoutes routes, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
         this.routes = routes;
-        this.tls = tls;
+        certificates = site.tls();
         this.loop = loop;
         inflow = new Inflow(
                 loop, Runtime.getRuntime().maxMemory() / 16 / site.web().threads(), unsaved);
@@ -50,6 +51,7 @@ final class Lobby {
         strangers.add(socket);
         var _ = socket.closeFuture().addListener(_ -> strangers.remove(socket));
         socket.config().setAutoRead(false);
+        SslContext tls = certificates.get();
         if (tls != null) {
             socket.pipeline().addLast(tls.newHandler(socket.alloc()));
         }

@@ -3,7 +3,6 @@ package dev.vatline.gateway.web;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +33,10 @@ public abstract class WebServer implements WebPort.Server {
             try {
                 WebRoutes routes = new WebRoutes();
                 addRoutes(routes, site);
-                SslContext tls = site.tls().get();
+
                 var unsaved = new UnsavedMessages(Runtime.getRuntime().maxMemory() / 16);
                 lobbies.complete(loops.stream()
-                        .map(loop -> new Lobby(site, routes, tls, loop, unsaved))
+                        .map(loop -> new Lobby(site, routes, loop, unsaved))
                         .toList());
             } catch (RuntimeException failure) {
                 LOG.error("The web port cannot start", failure);

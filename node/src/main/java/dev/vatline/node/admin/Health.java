@@ -8,7 +8,6 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.ListedMove;
-import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -200,7 +199,7 @@ public final class Health {
     /** All that is wrong or unfinished with nodes and replicas, in words. When there is nothing, any one node may be stopped. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
-        problems.addAll(CertificateWarnings.of(reports, CertificateExpiry::hasPassed));
+        problems.addAll(CertificateWarnings.problems(reports));
         addSilentNodes(problems);
         if (isUnfounded()) {
             problems.addFirst(FoundingCheck.UNFOUNDED);
@@ -255,7 +254,7 @@ public final class Health {
                         consequences().stream(),
                         new UpgradeProgress(reports).notice().stream(),
                         new ZoneWarnings(reports).notices().stream(),
-                        CertificateWarnings.of(reports, CertificateExpiry::comesSoon).stream(),
+                        CertificateWarnings.notices(reports).stream(),
                         ofTime,
                         ofInboxes,
                         unanswered(Unanswered::isSlow))

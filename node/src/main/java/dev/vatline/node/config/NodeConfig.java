@@ -7,9 +7,6 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,17 +42,6 @@ public record NodeConfig(
                     .formatted(tls.certificate(), read.nodeName(), name));
         }
         return read;
-    }
-
-    /** When the authority's, the node's and the web port's certificates expire, by those kinds. */
-    public Map<String, Instant> readCertificateExpiries() {
-        Map<String, Instant> expiries = new TreeMap<>();
-        expiries.put("authority", Tls.expiryOf(tls.authority()));
-        expiries.put("node", Tls.expiryOf(tls.certificate()));
-        if (web != null && web.identity() != null) {
-            expiries.put("web", Tls.expiryOf(web.identity().certificate()));
-        }
-        return expiries;
     }
 
     /** The cluster authority's certificate, and this node's own certificate and key. */

@@ -90,6 +90,9 @@ public final class PeerHandshake implements Connection.Listener {
         } else if (charter.map().hasRemoved(name)) {
             connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
             refuse(name + " has been removed from the cluster");
+        } else if (member == null && !connection.hasLikeCertificate()) {
+            refuse(Labels.printable(name)
+                    + " is not in the cluster's map, and its certificate is not like this node's");
         } else if (hello.charterVersion() > charter.version()
                 || (member != null && hasTruerFirstCharter(hello, charter))) {
             isFetching = true;

@@ -12,6 +12,9 @@ import java.time.Instant;
 public record CertificateExpiry(String kind, long atMillis, long leftMillis) {
     private static final Duration WARNING = Duration.ofDays(30);
 
+    /** A new authority must reach every client first. */
+    private static final Duration AUTHORITY_WARNING = Duration.ofDays(180);
+
     public static CertificateExpiry of(String kind, Instant at, Instant now) {
         return new CertificateExpiry(kind, at.toEpochMilli(), at.toEpochMilli() - now.toEpochMilli());
     }
@@ -21,7 +24,7 @@ public record CertificateExpiry(String kind, long atMillis, long leftMillis) {
     }
 
     public boolean comesSoon() {
-        return !hasPassed() && leftMillis < WARNING.toMillis();
+        return !hasPassed() && leftMillis < (kind.equals("authority") ? AUTHORITY_WARNING : WARNING).toMillis();
     }
 
     public String describe() {

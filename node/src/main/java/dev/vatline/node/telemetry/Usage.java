@@ -23,11 +23,12 @@ public record Usage(
         long pauseMillis,
         long residentBytes,
         int webPort,
-        List<CertificateExpiry> certificates) {
+        List<CertificateExpiry> certificates,
+        TrustReport trust) {
     /** That of a simulated node. */
-    public static final Usage NONE = new Usage(0, 0, 0, 0, 0, List.of());
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0, List.of(), TrustReport.NONE);
 
-    public static Usage ofThisProcess(int webPort, Map<String, Instant> certificateExpiries) {
+    public static Usage ofThisProcess(int webPort, Map<String, Instant> certificateExpiries, TrustReport trust) {
         return new Usage(
                 ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
                 ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
@@ -39,6 +40,7 @@ public record Usage(
                 webPort,
                 certificateExpiries.entrySet().stream()
                         .map(expiry -> CertificateExpiry.of(expiry.getKey(), expiry.getValue(), Instant.now()))
-                        .toList());
+                        .toList(),
+                trust);
     }
 }

@@ -9,17 +9,21 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that a port took. It is one of the port's strangers until it is admitted. */
 final class AcceptedConnection extends NettyConnection implements Accepted {
+    private final Tls tls;
     private final Acceptor acceptor;
     private final Strangers strangers;
     private final AtomicBoolean stranger = new AtomicBoolean(true);
     private volatile Peer peer = new Peer.Client();
+    private volatile boolean hasLikeCertificate;
 
-    AcceptedConnection(NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
+    AcceptedConnection(Tls tls, NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
         super(handshakes, home, null);
+        this.tls = tls;
         this.acceptor = acceptor;
         this.strangers = strangers;
     }
@@ -27,6 +31,11 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
     @Override
     public Peer peer() {
         return peer;
+    }
+
+    @Override
+    public boolean hasLikeCertificate() {
+        return hasLikeCertificate;
     }
 
     @Override
@@ -53,7 +62,9 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
 
     @Override
     Supplier<Listener> secured(Channel secured) {
-        peer = Tls.peerOf(secured.pipeline().get(SslHandler.class).engine().getSession());
+        SSLSession session = secured.pipeline().get(SslHandler.class).engine().getSession();
+        peer = Tls.peerOf(session);
+        hasLikeCertificate = tls.isLikeOwn(session);
         if (peer instanceof Peer.Node) {
             admit();
         }

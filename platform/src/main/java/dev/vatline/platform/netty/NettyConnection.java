@@ -123,6 +123,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     final ChannelHandler attach(Channel attached) {
         channel = attached;
+        attached.attr(Tls.WHEN_DISTRUSTED)
+                .set(() -> onLoop(() -> abort("the other side's authority is no longer trusted")));
         return new Events();
     }
 

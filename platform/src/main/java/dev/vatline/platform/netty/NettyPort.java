@@ -38,7 +38,7 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
     static NettyPort secure(Tls tls, NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
         HandshakeQueue queue = new HandshakeQueue(handshakes);
         return new NettyPort(handshakes, FileHandles.LIMIT / 4 * 3, channel -> {
-            var connection = new AcceptedConnection(handshakes, home, acceptor, strangers);
+            var connection = new AcceptedConnection(tls, handshakes, home, acceptor, strangers);
             strangers.add(connection);
             channel.pipeline().addLast(new HandshakeTurn(tls, queue), connection.attach(channel));
             handshakes.eventLoop().register(channel);

@@ -49,8 +49,8 @@ public final class Authority {
     private Authority(Path folder) {
         this.folder = folder;
         X509Certificate certificate = Pem.certificate(certificateFile());
-        PrivateKey key = Pem.key(folder.resolve(KEY_FILE));
-        Tls.requirePair(certificate, certificateFile(), key, folder.resolve(KEY_FILE));
+        PrivateKey key =
+                Credentials.read(certificateFile(), folder.resolve(KEY_FILE)).key();
         signer = new Certificates(
                 certificate.getSubjectX500Principal(), new KeyPair(certificate.getPublicKey(), key), RANDOM);
     }
@@ -61,8 +61,7 @@ public final class Authority {
             throw new IllegalArgumentException(folder + " already holds an authority");
         }
         KeyPair keys = newKeys();
-        var name = new X500Principal(
-                Tls.NAME_PREFIX + "Vatline cluster " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
+        var name = new X500Principal("CN=Vatline cluster " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
         try {
             byte[] signed = new Certificates(name, keys, RANDOM).forAuthority(now, OWN_LIFE);
             save(folder.resolve(CERTIFICATE_FILE), signed, folder.resolve(KEY_FILE), keys);
@@ -92,7 +91,7 @@ public final class Authority {
             throw new IllegalArgumentException(into + " already holds a certificate or key for " + nodeName);
         }
         KeyPair keys = newKeys();
-        var subject = new X500Principal(Tls.NAME_PREFIX + nodeName);
+        var subject = new X500Principal("CN=" + nodeName);
         try {
             byte[] signed = signer.forNode(subject, keys.getPublic(), hosts, now, NODE_LIFE);
             save(issued.certificate(), signed, issued.key(), keys);

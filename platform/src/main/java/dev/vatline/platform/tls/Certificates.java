@@ -20,6 +20,8 @@ import javax.security.auth.x500.X500Principal;
 
 /** Signs the two kinds of X.509 certificate that a cluster has, in the name of its authority. */
 record Certificates(X500Principal issuer, KeyPair issuerKeys, SecureRandom random) {
+    static final String SIGNATURE = "SHA256withECDSA";
+
     private static final Duration CLOCK_ERROR = Duration.ofDays(1);
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9*][A-Za-z0-9.-]{0,252}");
 
@@ -71,7 +73,7 @@ record Certificates(X500Principal issuer, KeyPair issuerKeys, SecureRandom rando
                 subject.getEncoded(),
                 key.getEncoded(),
                 Der.explicit(3, Der.sequence(extensions.toArray(byte[][]::new))));
-        Signature signature = Signature.getInstance(Tls.SIGNATURE);
+        Signature signature = Signature.getInstance(SIGNATURE);
         signature.initSign(issuerKeys.getPrivate(), random);
         signature.update(body);
         return Der.sequence(body, ECDSA_WITH_SHA256, Der.bits(0, signature.sign()));

@@ -3,20 +3,24 @@ package dev.vatline.platform.tls;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.Precedence;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.Future;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
@@ -26,82 +30,140 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One side's TLS 1.3 settings. Both sides trust the cluster's authority and nothing else. A certificate names a node,
+ * One side's TLS 1.3 settings. Both sides trust the cluster's authorities and nothing else. A certificate names a node,
  * not a host, so nodes can move. Netty uses BoringSSL when it is on the class path, and the JDK's TLS otherwise.
  */
 public final class Tls {
-    static final String SIGNATURE = "SHA256withECDSA";
-    static final String NAME_PREFIX = "CN=";
+    /** What closes a node's channel, from any thread, once the other side's authority is no longer trusted. */
+    public static final AttributeKey<Runnable> WHEN_DISTRUSTED = AttributeKey.valueOf(Tls.class, "distrusted");
+
     private static final long HANDSHAKE_MILLIS = 10_000;
 
-    private final SslContext dialling;
-    private final @Nullable SslContext accepting;
-    private final @Nullable String nodeName;
+    /**
+     * What a node is using, for an operator.
+     *
+     * @param vouching those of the trusted authorities that its own certificate leads to
+     */
+    public record Summary(List<String> trusted, List<String> vouching, Instant authorityExpiry, Instant nodeExpiry) {}
 
-    private Tls(
-            X509Certificate authority,
-            SslContextBuilder dialling,
-            @Nullable SslContextBuilder accepting,
-            @Nullable String nodeName) {
+    private record OfNode(Credentials own, SslContext accepting, Summary summary) {}
 
-        this.dialling = build(dialling.endpointIdentificationAlgorithm(null), authority);
-        this.accepting = accepting == null ? null : build(accepting.clientAuth(ClientAuth.OPTIONAL), authority);
-        this.nodeName = nodeName;
+    private record Contexts(
+            TrustedAuthorities authorities,
+            SslContext dialling,
+            @Nullable OfNode node) {}
+
+    private final Reloaded<Contexts> contexts;
+
+    /** A node's open connections to other nodes, with the chain that each showed. */
+    private final Map<Channel, List<X509Certificate>> peers = new ConcurrentHashMap<>();
+
+    private Tls(List<Path> files, Supplier<Contexts> loader) {
+        contexts = new Reloaded<>(files, loader);
     }
 
-    /** When the first certificate in a file stops being valid. */
+    /** When the first of a file's certificates stops being valid. */
     public static Instant expiryOf(Path certificateFile) {
-        return Pem.certificate(certificateFile).getNotAfter().toInstant();
+        return Credentials.expiryOf(Pem.certificates(certificateFile));
     }
 
-    /** Refuses a certificate that has expired or is not valid yet. */
+    /** Refuses a file with a certificate that has expired or is not valid yet. */
     public static void requireCurrent(Path certificateFile) {
-        X509Certificate certificate = Pem.certificate(certificateFile);
-        try {
-            certificate.checkValidity();
-        } catch (CertificateExpiredException | CertificateNotYetValidException outOfDate) {
-            throw new IllegalArgumentException(
-                    certificateFile + " is valid only from "
-                            + certificate.getNotBefore().toInstant() + " to "
-                            + certificate.getNotAfter().toInstant(),
-                    outOfDate);
+        for (X509Certificate certificate : Pem.certificates(certificateFile)) {
+            try {
+                certificate.checkValidity();
+            } catch (CertificateExpiredException | CertificateNotYetValidException outOfDate) {
+                throw new IllegalArgumentException(
+                        certificateFile + " is valid only from "
+                                + certificate.getNotBefore().toInstant() + " to "
+                                + certificate.getNotAfter().toInstant(),
+                        outOfDate);
+            }
         }
     }
 
     /** Refuses files that are damaged, out of date or do not belong together, and names the file. */
     public static Tls forNode(Path authorityFile, Path certificateFile, Path keyFile) {
-        X509Certificate authority = Pem.certificate(authorityFile);
-        X509Certificate certificate = Pem.certificate(certificateFile);
-        PrivateKey key = Pem.key(keyFile);
-        requireCurrent(certificateFile);
-        try {
-            certificate.verify(authority.getPublicKey());
-        } catch (GeneralSecurityException foreign) {
-            throw new IllegalArgumentException(
-                    certificateFile + " was not issued by the authority in " + authorityFile, foreign);
-        }
-        requirePair(certificate, certificateFile, key, keyFile);
+        String name = Credentials.nameOf(Pem.certificate(certificateFile));
         return new Tls(
-                authority,
-                SslContextBuilder.forClient().keyManager(key, certificate),
-                SslContextBuilder.forServer(key, certificate),
-                nameOf(certificate));
+                List.of(authorityFile, certificateFile, keyFile),
+                () -> loadNode(name, authorityFile, certificateFile, keyFile));
     }
 
+    /** It reads the file again before each connection. */
     public static Tls forClient(Path authorityFile) {
-        return new Tls(Pem.certificate(authorityFile), SslContextBuilder.forClient(), null, null);
+        return new Tls(List.of(authorityFile), () -> {
+            var authorities = new TrustedAuthorities(Pem.certificates(authorityFile));
+            return new Contexts(authorities, build(SslContextBuilder.forClient(), authorities), null);
+        });
+    }
+
+    private static Contexts loadNode(String name, Path authorityFile, Path certificateFile, Path keyFile) {
+        var authorities = new TrustedAuthorities(Pem.certificates(authorityFile));
+        Credentials own = Credentials.read(certificateFile, keyFile);
+        requireCurrent(certificateFile);
+        TrustedAuthorities vouching = authorities.behind(own.chain());
+        if (vouching.all().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "%s was not issued by an authority in %s, lacks an intermediate certificate, or is not for both servers and clients: %s"
+                            .formatted(
+                                    certificateFile,
+                                    authorityFile,
+                                    authorities.objection(own.chain()).orElse("")));
+        }
+        if (!Credentials.nameOf(own.chain().getFirst()).equals(name)) {
+            throw new IllegalArgumentException(certificateFile + " was not issued for " + name);
+        }
+        var summary = new Summary(
+                authorities.names(),
+                vouching.names(),
+                Credentials.expiryOf(authorities.all()),
+                Credentials.expiryOf(own.chain()));
+        SslContext accepting =
+                build(SslContextBuilder.forServer(own.key(), own.chain()).clientAuth(ClientAuth.OPTIONAL), authorities);
+        SslContext dialling = build(SslContextBuilder.forClient().keyManager(own.key(), own.chain()), authorities);
+        return new Contexts(authorities, dialling, new OfNode(own, accepting, summary));
+    }
+
+    /** Takes up files that have changed, for new connections. Those that rest on an authority which has gone are closed. Blocks. */
+    public void refresh() {
+        TrustedAuthorities before = contexts.get().authorities;
+        contexts.refresh();
+        if (!contexts.get().authorities.all().containsAll(before.all())) {
+            peers.forEach(this::closeUnlessTrusted);
+        }
+    }
+
+    /** Why the files could not be used at the last {@link #refresh}, or empty. */
+    public String problem() {
+        return contexts.problem();
+    }
+
+    public Summary summary() {
+        return ofNode(contexts.get()).summary;
     }
 
     /** The name in this node's certificate. */
     public String nodeName() {
-        if (nodeName == null) {
-            throw new IllegalStateException("a client has no certificate");
-        }
-        return nodeName;
+        return Credentials.nameOf(own().chain().getFirst());
+    }
+
+    /** Whether a finished handshake showed a certificate that differs from this node's only in its name and key. */
+    public boolean isLikeOwn(SSLSession session) {
+        List<X509Certificate> chain = chainOf(session);
+        return !chain.isEmpty()
+                && Credentials.areAlike(chain.getFirst(), own().chain().getFirst());
+    }
+
+    Credentials own() {
+        return ofNode(contexts.get()).own;
     }
 
     public SslHandler dialling(ByteBufAllocator allocator, Precedence precedence) {
-        SslHandler handler = handler(dialling, allocator);
+        if (contexts.get().node == null) {
+            contexts.refresh();
+        }
+        SslHandler handler = handler(Contexts::dialling, allocator);
         if (precedence != Precedence.CLIENT) {
             SSLParameters parameters = handler.engine().getSSLParameters();
             parameters.setServerNames(List.of(new SNIHostName(serverName(precedence))));
@@ -123,55 +185,70 @@ public final class Tls {
     }
 
     public SslHandler accepting(ByteBufAllocator allocator) {
-        if (accepting == null) {
-            throw new IllegalStateException("a client has no certificate, so it cannot accept connections");
-        }
-        return handler(accepting, allocator);
+        return handler(loaded -> ofNode(loaded).accepting, allocator);
     }
 
     /** Who a finished handshake was with. */
     public static Peer peerOf(SSLSession session) {
+        List<X509Certificate> chain = chainOf(session);
+        return chain.isEmpty() ? new Peer.Client() : new Peer.Node(Credentials.nameOf(chain.getFirst()));
+    }
+
+    private static List<X509Certificate> chainOf(SSLSession session) {
         try {
-            return new Peer.Node(nameOf((X509Certificate) session.getPeerCertificates()[0]));
+            return Stream.of(session.getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toList();
         } catch (SSLPeerUnverifiedException noCertificate) {
-            return new Peer.Client();
+            return List.of();
         }
     }
 
-    static void requirePair(X509Certificate certificate, Path certificateFile, PrivateKey key, Path keyFile) {
-        String mismatch = keyFile + " is not the key of " + certificateFile;
-        try {
-            Signature signature = Signature.getInstance(SIGNATURE);
-            signature.initSign(key);
-            byte[] signed = signature.sign();
-            signature.initVerify(certificate.getPublicKey());
-            if (!signature.verify(signed)) {
-                throw new IllegalArgumentException(mismatch);
+    private static OfNode ofNode(Contexts loaded) {
+        if (loaded.node == null) {
+            throw new IllegalStateException("a client has no certificate");
+        }
+        return loaded.node;
+    }
+
+    private void track(Channel channel, List<X509Certificate> chain, Contexts used) {
+        if (!chain.isEmpty() && used.node != null) {
+            peers.put(channel, chain);
+            channel.closeFuture().addListener(_ -> peers.remove(channel));
+            if (!used.equals(contexts.get())) {
+                closeUnlessTrusted(channel, chain);
             }
-        } catch (GeneralSecurityException failure) {
-            throw new IllegalArgumentException(mismatch, failure);
         }
     }
 
-    private static String nameOf(X509Certificate certificate) {
-        String subject = certificate.getSubjectX500Principal().getName();
-        return subject.startsWith(NAME_PREFIX) ? subject.substring(NAME_PREFIX.length()) : subject;
+    private void closeUnlessTrusted(Channel channel, List<X509Certificate> chain) {
+        if (contexts.get().authorities.objection(chain).isPresent()) {
+            channel.attr(WHEN_DISTRUSTED).get().run();
+        }
     }
 
-    private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
-        SslHandler handler = context.newHandler(allocator);
+    private SslHandler handler(Function<Contexts, SslContext> side, ByteBufAllocator allocator) {
+        Contexts used = contexts.get();
+        SslHandler handler = side.apply(used).newHandler(allocator);
+        Future<Channel> shaken = handler.handshakeFuture();
+        shaken.addListener(_ -> {
+            if (shaken.isSuccess()) {
+                track(shaken.getNow(), chainOf(handler.engine().getSession()), used);
+            }
+        });
         handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
         handler.setCloseNotifyFlushTimeoutMillis(500);
         return handler;
     }
 
-    private static SslContext build(SslContextBuilder builder, X509Certificate authority) {
+    private static SslContext build(SslContextBuilder builder, TrustedAuthorities authorities) {
+        return build(builder.trustManager(authorities.managers()).endpointIdentificationAlgorithm(null));
+    }
+
+    static SslContext build(SslContextBuilder builder) {
         try {
             // The default kind of key store would encrypt the key in memory, slowly, only to decrypt it again.
-            return builder.keyStoreType("JKS")
-                    .trustManager(authority)
-                    .protocols("TLSv1.3")
-                    .build();
+            return builder.keyStoreType("JKS").protocols("TLSv1.3").build();
         } catch (SSLException failure) {
             throw new IllegalArgumentException("cannot set up TLS: " + failure.getMessage(), failure);
         }

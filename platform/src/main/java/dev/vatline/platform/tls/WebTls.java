@@ -8,7 +8,10 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** TLS for browsers and tools. It asks for no certificate of theirs, and its own may come from any authority. */
 public final class WebTls {
@@ -42,14 +45,26 @@ public final class WebTls {
         }
     }
 
+    /** Gives a context with the node's own certificate, which is made when it is first needed after each change. */
+    public static Supplier<SslContext> ofNode(Tls node) {
+        record Made(Credentials from, SslContext context) {}
+        var last = new AtomicReference<@Nullable Made>();
+        return () -> {
+            Credentials own = node.own();
+            Made made = last.get();
+            if (made == null || !made.from.equals(own)) {
+                made = new Made(own, Tls.build(SslContextBuilder.forServer(own.key(), own.chain())));
+                last.set(made);
+            }
+            return made.context;
+        };
+    }
+
     /** The certificate's file may hold a chain. */
-    public static SslContext context(Path certificateFile, Path keyFile) {
+    private static SslContext context(Path certificateFile, Path keyFile) {
         try {
-            return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-                    .keyStoreType("JKS")
-                    .protocols("TLSv1.3")
-                    .build();
-        } catch (SSLException | IllegalArgumentException failure) {
+            return Tls.build(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()));
+        } catch (IllegalArgumentException failure) {
             throw new IllegalArgumentException(
                     "%s and %s are not a PEM certificate and its PKCS #8 key: %s"
                             .formatted(certificateFile, keyFile, failure.getMessage()),
