@@ -94,7 +94,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Libraries](libraries.md) | Judging a library as it runs, its static caches, saving its types, and vats' logs |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Changing certificates](changing-certificates.md) | Reading the files again, several authorities, and a company's root |
-| [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
+| [Revocation](revocation.md) | What a node that is cut off does with a revoked token, and what a removed one learns |
+| [Least privilege](least-privilege.md) | Roles, expiry and allowed methods |
 | [Holders' rights](holders-rights.md) | Why a holder's rights only widen, and outlive its tokens |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |

@@ -553,3 +553,10 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 | `FloodTest.aFloodThroughTheDirectory*` | Its vat reaches no other node, so it can no longer pause for a millisecond between requests. It now sends them without a pause. |
 | `BusyClusterTest` | Its vats use time, and each region had one node, so they waited for other regions, and ended with 104 steps under way against a bound of 100. Each region now has a second, idle node. The load and the bounds are the same. |
 | Random runs that check punctuality | They have one replica. A confirmation takes no time in them, as a commit takes none. |
+
+## Tokens
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `RemovedNodeTest.norDoesOneThatStartsLater`, expected to fail | It asked that a new client send a removed node nothing, but no client can know its name. | What the client sends must be refused by other nodes. |
+| `RevocationTest.aNodeThatStaysCutOffStopsTakingIt`, expected to fail | It asked that the hello be refused, but an operator needs `status` and `override` on just that node. | A session and any other request must be refused, after 70 seconds and not five minutes. |

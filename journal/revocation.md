@@ -25,4 +25,26 @@ node that shares a kernel with it told it anyway. The test now also leaves it on
 Revoking was not safe to repeat: a request whose answer was lost came back as "no such token". The keepers now accept it, and the
 command looks for a misspelt name beforehand.
 
-**Left.** Nothing can be revoked while most keepers are down. A node confirms a revocation a moment before it has saved it.
+## Closing the rest
+
+That still let a node that was cut off take a revoked token for as long as the cut lasted.
+
+- **A node that hears nobody stops taking clients** after a minute. With three replicas it could serve nothing anyway. A lease from the keepers would also cover whole regions, but would stop each one that is cut off.
+- **The command tells the others itself.** They save a denial of that token. The danger is an administrator who was revoked during the cut, and denies everyone else.
+  A denial that lasts until some version of the map lets the sender choose a version that never comes. So a denial names its sender, and counts only while the node's map has that sender.
+
+**Left.** Nothing can be revoked while most keepers are down. A region that the operator cannot reach either goes on taking the token.
+
+## A removed node
+
+A new client learns the removed names from a node, so it gave its token to a removed node at one of its first addresses.
+
+| Option | Verdict |
+|---|---|
+| Answer a challenge with the digest, as SCRAM does | The removed node has the digest on its disk, and learns the rest from one answer. |
+| Sign the TLS connection | Safe, but every reconnection costs a signature and its check, just when a leader has failed. |
+| **Sign the node's name** | Chosen. What a node learns opens only itself, and a name is never used twice. Each side does the work once. |
+| Convert old tokens at their first use | A client cannot know that it has been converted, so a removed node could always ask for the token. |
+
+The token seeds an Ed25519 key, and its digest is that of the public key. So the map and the configuration keep their forms. A new prefix tells a client never to send it.
+

@@ -83,7 +83,7 @@ final class Line implements Connection.Listener {
         Connection dialled = environment.dialer().dial(address, environment.loop(), this);
         connection = dialled;
         reader = new ToClientReader();
-        dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
+        ToNode.greet(dialled, route.cluster(), options.token(), route.mapVersion());
     }
 
     /** Makes a new connection to the same node. */

@@ -19,6 +19,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.Denials;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.TraceSpan;
@@ -38,6 +39,7 @@ record AdminHandler(
         Shards shards,
         AdminRouter router,
         OverrideEntries overrides,
+        Denials denials,
         VatLog vatLog,
         Consumer<Consumer<NodeReport>> reports) {
     private static final int SAMPLED_REQUESTS = 10;
@@ -63,6 +65,7 @@ record AdminHandler(
                 withKeeper(reply, keeper -> keeper.keep(entry, () -> reply.accept(new AdminReply.Done())));
             case AdminRequest.ReadEntries from -> withKeeper(reply, keeper -> keeper.readEntries(from, reply));
             case AdminRequest.Copy copy -> copy(copy, reply);
+            case AdminRequest.Deny deny -> denials.add(deny.denial(), reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
             case AdminRequest.Collect(int kernel, long[] objects) ->
                 count(kernel, leader -> leader.collect(objects), reply);

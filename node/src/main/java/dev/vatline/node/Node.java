@@ -24,6 +24,7 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.map.Denials;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.map.MapSync;
@@ -85,6 +86,7 @@ public final class Node implements Acceptor {
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
         time = new ClusterTime(firstLoop);
+        self.setClock(() -> time.nowMillis(firstLoop));
         var incarnations = new Incarnations(
                 self, firstLoop.wallMillis(), machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
         control = new ControlPath(
@@ -110,7 +112,8 @@ public final class Node implements Acceptor {
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
-        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, opener.vatLog(), this::report);
+        var denials = new Denials(firstLoop, machine.storage(), self, () -> shards.tell(NodeLoop::charterChanged));
+        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -198,7 +201,13 @@ public final class Node implements Acceptor {
 
     /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */
     public void checkToken(String secret, TokenCheck.Asker asker) {
-        firstLoop.execute(() -> tokens.start(secret, asker));
+        String digest = Tokens.digest(secret);
+        firstLoop.execute(() -> tokens.find(digest, asker));
+    }
+
+    /** See {@link Self#isAlone}. Any thread may ask. */
+    public boolean isAlone() {
+        return self.isAlone();
     }
 
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */

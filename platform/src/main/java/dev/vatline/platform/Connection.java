@@ -1,6 +1,8 @@
 package dev.vatline.platform;
 
 import dev.vatline.base.Limits;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole packets in order, both ways, until it closes. Packets that were in flight then may be lost. It can be used from
@@ -33,6 +35,14 @@ public interface Connection {
 
     /** Never blocks. Packets that are sent before the connection is made wait for it. */
     void send(byte[] packet);
+
+    /**
+     * Sends a dialler's first packet, once the name in the other side's certificate is known. That is null within one process.
+     * The packet may be made on any thread.
+     */
+    default void greet(Function<@Nullable String, byte[]> hello) {
+        send(hello.apply(null));
+    }
 
     /** Bytes that were sent and have not left yet. */
     long backlogBytes();

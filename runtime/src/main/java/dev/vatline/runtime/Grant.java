@@ -2,22 +2,52 @@ package dev.vatline.runtime;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client's token allows. The node that checks the token encodes this into the connection's principal, and hosts
  * enforce it.
  *
  * @param holder the principal's name. Each holder has its own session names.
- * @param administer whether it may deploy programs, and create, list and end vats
  * @param names the vats that it may look up: whole names, or prefixes that end in {@code *}
+ * @param methods those that it may call, on any object, in the same form
  */
-public record Grant(String holder, boolean administer, List<String> names) {
-    private static final int VERSION = 1;
+public record Grant(String holder, List<Role> roles, List<String> names, List<String> methods) {
+    public static final List<String> ALL = List.of("*");
+
+    /** Has no methods, and no role but to administer. A cluster's fingerprint covers a grant in this form. */
+    private static final int SHORT_FORM = 1;
+
+    private static final int FULL_FORM = 2;
+
+    public Grant(String holder, boolean administer, List<String> names) {
+        this(holder, administer ? List.of(Role.ADMINISTER) : List.of(), names, ALL);
+    }
 
     public static Grant everything(String holder) {
-        return new Grant(holder, true, List.of("*"));
+        return new Grant(holder, true, ALL);
+    }
+
+    public boolean administer() {
+        return roles.contains(Role.ADMINISTER);
+    }
+
+    public boolean may(Role role) {
+        return administer() || roles.contains(role) || (role == Role.OBSERVE && !roles.isEmpty());
+    }
+
+    /** Why it may not send a message, or null. */
+    public @Nullable String objectionTo(Value message) {
+        if (administer() || methods.contains("*")) {
+            return null;
+        }
+        String method = Values.methodOf(message);
+        return matches(methods, method) ? null : "this token may not call " + Values.quote(method);
     }
 
     public boolean mayLookUp(String name) {
@@ -26,29 +56,35 @@ public record Grant(String holder, boolean administer, List<String> names) {
 
     /** Whether it allows all that another does. One that can administer does, since it can make any token. */
     public boolean covers(Grant other) {
-        return administer || (!other.administer && other.names.stream().allMatch(this::coversPattern));
+        return administer()
+                || (other.roles.stream().allMatch(this::may)
+                        && union(names, other.names).equals(names)
+                        && union(methods, other.methods).equals(methods));
     }
 
     /** The rights of both. */
     public Grant with(Grant more) {
-        List<String> added =
-                more.names.stream().filter(pattern -> !coversPattern(pattern)).toList();
-        return new Grant(
-                holder,
-                administer || more.administer,
-                Stream.concat(names.stream(), added.stream()).toList());
+        List<Role> both =
+                Stream.concat(roles.stream(), more.roles.stream()).distinct().toList();
+        return new Grant(holder, both, union(names, more.names), union(methods, more.methods));
     }
 
-    private boolean coversPattern(String pattern) {
+    private static List<String> union(List<String> patterns, List<String> more) {
+        return Stream.concat(patterns.stream(), more.stream().filter(pattern -> !coversPattern(patterns, pattern)))
+                .toList();
+    }
+
+    private static boolean coversPattern(List<String> patterns, String pattern) {
         return pattern.endsWith("*")
                 ? matches(
-                        names.stream().filter(own -> own.endsWith("*")).toList(),
+                        patterns.stream().filter(own -> own.endsWith("*")).toList(),
                         pattern.substring(0, pattern.length() - 1))
-                : mayLookUp(pattern);
+                : matches(patterns, pattern);
     }
 
     public String describe() {
-        return "holder " + holder + ", names " + names + (administer ? ", may administer" : "");
+        return "holder " + holder + ", names " + names + (methods.equals(ALL) ? "" : ", methods " + methods)
+                + roles.stream().map(role -> ", may " + role).collect(Collectors.joining());
     }
 
     /** Whether a name is one of these, or starts with one that ends in {@code *}. */
@@ -65,21 +101,26 @@ public record Grant(String holder, boolean administer, List<String> names) {
     }
 
     public byte[] encode() {
-        return new Encoder()
-                .tag(VERSION)
-                .text(holder)
-                .flag(administer)
-                .list(names, (name, out) -> out.text(name))
-                .finish();
+        Encoder out = new Encoder();
+        if (equals(new Grant(holder, administer(), names))) {
+            out.tag(SHORT_FORM).text(holder).flag(administer()).list(names, (name, to) -> to.text(name));
+        } else {
+            out.tag(FULL_FORM).text(holder).list(roles, (role, to) -> to.choice(role));
+            out.list(names, (name, to) -> to.text(name)).list(methods, (method, to) -> to.text(method));
+        }
+        return out.finish();
     }
 
     public static Grant decode(byte[] bytes) {
-        return Decoder.whole(bytes, in -> {
-            int version = in.tag();
-            if (version != VERSION) {
-                throw Decoder.unknown("grant", version);
-            }
-            return new Grant(in.text(), in.flag(), in.list(Decoder::text));
+        return Decoder.whole(bytes, in -> switch (in.tag()) {
+            case SHORT_FORM -> new Grant(in.text(), in.flag(), in.list(Decoder::text));
+            case FULL_FORM ->
+                new Grant(
+                        in.text(),
+                        in.list(each -> each.choice(Role.values())),
+                        in.list(Decoder::text),
+                        in.list(Decoder::text));
+            default -> throw Decoder.unknown("grant", bytes[0]);
         });
     }
 }

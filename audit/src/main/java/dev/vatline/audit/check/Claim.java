@@ -60,7 +60,7 @@ public enum Claim {
     POST_STATUS("a POST's status is true"),
     JAVASCRIPT("JavaScript's calls run in order, as a prefix with all saved"),
     JAVASCRIPT_RIDES_OUT("a JavaScript session rides out other nodes' faults"),
-    TOKEN_REACH("a token reaches only its names, and cannot administer"),
+    TOKEN_REACH("a token reaches only its names and methods, and has only its roles"),
     REVOCATION("a revoked token is cut off on every node, for good"),
     TOKEN_HOLDER("keys belong to the token's holder"),
     AUDIT_LOG("the audit log lists each operator's change once"),

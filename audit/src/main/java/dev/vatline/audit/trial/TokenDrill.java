@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.audit.check.Answer;
 import dev.vatline.audit.check.Claim;
 import dev.vatline.audit.check.SessionEvidence;
+import dev.vatline.audit.cluster.Disk;
 import dev.vatline.audit.cluster.Launcher;
 import dev.vatline.audit.cluster.Node;
 import dev.vatline.audit.cluster.Program;
@@ -15,6 +16,7 @@ import dev.vatline.audit.vats.Outcome;
 import dev.vatline.audit.vats.Player;
 import dev.vatline.audit.vats.Target;
 import dev.vatline.client.Client;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -67,6 +69,42 @@ public final class TokenDrill {
                 .ask("token", "revoke", name, "--token-file", stage.cluster.tokenFile(name))
                 .exitCode();
         stage.expect(Claim.TOKEN_REACH, "the exit code of revoking without the right", 1, exitCode);
+        checkLimits();
+    }
+
+    /** An observer that may call one method sees the status, changes nothing, and calls no other by any way in. */
+    private void checkLimits() {
+        String vat = name + "/limited";
+        Target target = stage.createTarget(vat, random);
+        target.open();
+        Launcher launcher = stage.cluster.launcher;
+        Path file = stage.cluster.tokenFile(name + "-limited");
+        launcher.run(
+                "token", "create", name + "-limited", file, "--names", vat, "--methods", "read", "--role", "observe");
+        String limited = Disk.read(file).strip();
+        String take = WebTrials.call(vat, "take", 1);
+        try (Client client = connect(limited, stage.anyKernel(random))) {
+            Target reference = client.lookup(vat, Target.class);
+            stage.expect(
+                    Claim.TOKEN_REACH,
+                    "an unlisted method from Java and in a keyed POST, and then the notes kept",
+                    List.of(NOT_ALLOWED, 403, 0),
+                    List.of(
+                            Stage.outcome(client, reference.take(Note.numbered(0, 0))),
+                            WebTrials.insist(stage, limited, vat, take, random)
+                                    .getLast()
+                                    .status(),
+                            client.await(reference.read(), Waiting.PATIENCE).size()));
+        }
+        stage.expect(
+                Claim.TOKEN_REACH,
+                "whether an observer gets the status, and is refused a move",
+                List.of(true, true),
+                List.of(
+                        launcher.json("status", "--json", "--token-file", file).has("nodes"),
+                        launcher.ask("vats", "move", vat, "--kernel", 0, "--token-file", file)
+                                .output()
+                                .contains("right to operate")));
     }
 
     /** Takes what runs the revocation under a fault, and returns with the cluster whole. */

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         },
         exitCodeList = {
             "0:It is broken, and that has been saved.",
-            "1:No right to administer, or no answer: 'vatline why' shows if it broke.",
+            "1:No right to operate, or no answer: 'vatline why' shows if it broke.",
             Diagnosis.MISUSED,
             "3:It was not broken, and the message says why.",
             "4:No kernel has it: it has settled and retired, or never existed."

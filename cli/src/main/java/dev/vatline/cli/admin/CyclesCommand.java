@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         },
         exitCodeList = {
             "0:There are none, or they have been collected.",
-            "1:Not every kernel answered, or the token has no right to administer.",
+            "1:Not every kernel answered, or the token lacks the role.",
             Diagnosis.MISUSED,
             "3:There are some."
         })

@@ -18,7 +18,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A command that reads the kernels' rows, and prints what it found as text or as JSON. */
 abstract class Diagnosis<T> implements Callable<Integer> {
-    static final String FAILED = "1:The cluster cannot be reached, or the token has no right to administer.";
+    static final String FAILED = "1:The cluster cannot be reached, or the token has no right to observe.";
     static final String MISUSED = "2:The command line is wrong.";
     static final String INCOMPLETE_LIST = "3:Some kernels did not answer, so the list is incomplete.";
 

@@ -1,20 +1,26 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.cli.Json;
+import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Denier;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.config.Times;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,7 +38,52 @@ public final class TokenCommand {
     /** Long enough for a node that cannot reach the keepers to have asked its peers. */
     private static final Duration CONFIRMING = Duration.ofSeconds(8);
 
-    record Row(String name, String holder, boolean administer, List<String> names, boolean suspended) {}
+    record Row(
+            String name,
+            String holder,
+            boolean administer,
+            List<String> roles,
+            List<String> names,
+            List<String> methods,
+            @Nullable String expires,
+            boolean suspended) {}
+
+    /** The options that give rights. */
+    static final class Rights {
+        @Option(
+                names = "--names",
+                paramLabel = "VAT",
+                split = ",",
+                description = "Vats that it may look up: whole names, or prefixes that end in *.")
+        private @Nullable List<String> names;
+
+        @Option(
+                names = "--methods",
+                paramLabel = "METHOD",
+                split = ",",
+                description = "Methods that it may call, in the same form. Without this, a new token may call any.")
+        private @Nullable List<String> methods;
+
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                split = ",",
+                description =
+                        "observe (status and diagnosis), operate (also nodes, moves, parked turns and backups), deploy (programs and new vats) or administer.")
+        private List<Role> roles = new ArrayList<>();
+
+        Grant of(String holder, List<String> usualNames, List<String> usualMethods) {
+            Grant grant = new Grant(
+                    holder,
+                    roles.stream().distinct().toList(),
+                    names == null ? usualNames : patterns(names),
+                    methods == null ? usualMethods : patterns(methods));
+            if (methods != null && grant.may(Role.DEPLOY)) {
+                throw new IllegalArgumentException("--methods cannot limit a token that may deploy code of its own");
+            }
+            return grant;
+        }
+    }
 
     record Listing(List<Row> tokens) {}
 
@@ -47,18 +98,16 @@ public final class TokenCommand {
     void create(
             @Parameters(paramLabel = "NAME", description = "What it is listed and revoked by.") String name,
             @Parameters(paramLabel = "FILE", description = FILE) Path file,
+            @Mixin Rights rights,
             @Option(
-                            names = "--names",
-                            paramLabel = "VAT",
-                            split = ",",
-                            description = "The vats that it may look up: whole names, or prefixes that end in *.")
+                            names = "--expires",
+                            paramLabel = "TIME",
+                            description = "How long it lasts, such as 12h or 90d. Default: for ever.")
                     @Nullable
-                    List<String> names,
+                    String expires,
             // Gives the operator's rights. Off, since whoever has such a token can deploy code and end vats. Turn it on
             // only for operators. It has no gain to measure. See journal/switches.md.
-            @Option(
-                            names = "--administer",
-                            description = "Let it deploy, manage vats, nodes and tokens, and see status.")
+            @Option(names = "--administer", description = "Let it do anything. The same as --role administer.")
                     boolean administer,
             @Option(
                             names = "--holder",
@@ -69,14 +118,23 @@ public final class TokenCommand {
                     String holder,
             @Mixin Operator operator)
             throws IOException {
-        if (names == null && !administer) {
-            throw new IllegalArgumentException("this token could do nothing: give --names, or --administer");
+        if (administer) {
+            rights.roles.add(Role.ADMINISTER);
         }
-        Grant grant =
-                new Grant(holder == null ? name : holder, administer, names == null ? List.of("*") : patterns(names));
+        if (rights.names == null && rights.roles.isEmpty()) {
+            throw new IllegalArgumentException("this token could do nothing: give --names, --role or --administer");
+        }
+        boolean createsVats = rights.roles.contains(Role.ADMINISTER) || rights.roles.contains(Role.DEPLOY);
+        Grant grant = rights.of(holder == null ? name : holder, createsVats ? Grant.ALL : List.of(), Grant.ALL);
+        long expiryMillis = expires == null
+                ? Token.NEVER
+                : System.currentTimeMillis()
+                        + Times.millis(expires)
+                                .orElseThrow(() -> new IllegalArgumentException(
+                                        "--expires must be a time such as 30m, 12h or 90d"));
         // A cluster that cannot be named must leave no secret behind.
         var _ = operator.client();
-        issue(new Token(name, writeSecret(file), grant), file, operator::amend, () -> readMap(operator));
+        issue(new Token(name, writeSecret(file), grant, expiryMillis), file, operator::amend, () -> readMap(operator));
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
     }
 
@@ -84,17 +142,8 @@ public final class TokenCommand {
             name = "widen",
             description =
                     "Give all of a holder's tokens more rights, and every right that it has had. That ends their suspension.")
-    void widen(
-            @Parameters(paramLabel = "HOLDER") String holder,
-            @Option(
-                            names = "--names",
-                            paramLabel = "VAT",
-                            split = ",",
-                            description = "More vats that they may look up.")
-                    @Nullable
-                    List<String> names,
-            @Mixin Operator operator) {
-        Grant more = new Grant(holder, false, names == null ? List.of() : patterns(names));
+    void widen(@Parameters(paramLabel = "HOLDER") String holder, @Mixin Rights rights, @Mixin Operator operator) {
+        Grant more = rights.of(holder, List.of(), List.of());
         operator.amend(new Amendment.Widen(more));
         operator.charter().tokens().stream()
                 .filter(token -> token.isOf(holder))
@@ -135,15 +184,23 @@ public final class TokenCommand {
                         token.name(),
                         token.grant().holder(),
                         token.grant().administer(),
+                        token.grant().roles().stream().map(Role::toString).toList(),
                         token.grant().names(),
+                        token.grant().methods(),
+                        token.expiryMillis() == Token.NEVER
+                                ? null
+                                : Instant.ofEpochSecond(token.expiryMillis() / 1000)
+                                        .toString(),
                         holders.suspend(token)))
                 .toList();
-        Columns columns = new Columns("NAME", "HOLDER", "ADMINISTER", "NAMES");
+        Columns columns = new Columns("NAME", "HOLDER", "ROLES", "NAMES", "METHODS", "EXPIRES");
         rows.forEach(row -> columns.add(
                 row.name + (row.suspended ? " (suspended)" : ""),
                 row.holder,
-                row.administer ? "yes" : "no",
-                String.join(",", row.names)));
+                String.join(",", row.roles),
+                String.join(",", row.names),
+                String.join(",", row.methods),
+                row.expires));
         out.accept(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
         if (!(map instanceof AdminReply.Chartered)) {
             throw new IllegalStateException("this is one node's copy, which may be old: the map did not answer");
@@ -173,9 +230,11 @@ public final class TokenCommand {
             risk = ". If the nodes that know are lost first, the revocation is lost with them";
         }
         long version = operator.charter().version();
-        List<String> unaware = operator.await(
-                        reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
-                .nodesBehind(version);
+        AdminReply.Reports last =
+                operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
+        List<String> unaware = new Denier(operator.client(), last.map(), new Denial(token.digest(), ownDigest))
+                .tell(last.nodesBehind(version))
+                .join();
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)

@@ -46,12 +46,12 @@ public final class Console {
                             .now());
         }
         routes.get("/console/*", Access.ANYONE, request -> file(request.path()).now());
-        routes.get("/console/api/overview", Access.ADMINISTRATOR, console::overview);
-        routes.get("/console/api/traces", Access.ADMINISTRATOR, traces::list);
-        routes.get("/console/api/trace", Access.ADMINISTRATOR, traces::draw);
-        routes.post("/console/api/sample", Access.ADMINISTRATOR, 0, traces::sample);
-        routes.get("/console/api/waiting", Access.ADMINISTRATOR, waiting::list);
-        routes.get("/console/api/why", Access.ADMINISTRATOR, waiting::why);
+        routes.get("/console/api/overview", Access.OBSERVER, console::overview);
+        routes.get("/console/api/traces", Access.OBSERVER, traces::list);
+        routes.get("/console/api/trace", Access.OBSERVER, traces::draw);
+        routes.post("/console/api/sample", Access.OBSERVER, 0, traces::sample);
+        routes.get("/console/api/waiting", Access.OBSERVER, waiting::list);
+        routes.get("/console/api/why", Access.OBSERVER, waiting::why);
     }
 
     private static HttpReply file(String path) {

@@ -14,6 +14,7 @@ import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -93,7 +94,7 @@ public final class Monitoring {
                 .get()
                 .forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
-        NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
+        NodeMetrics.write(now, source -> grant.may(Role.OBSERVE) || grant.mayLookUp(source), out);
         Exporter exporter = site.exporter();
         if (exporter != null) {
             out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")

@@ -4,5 +4,5 @@ package dev.vatline.gateway.web;
 public enum Access {
     ANYONE,
     ANY_TOKEN,
-    ADMINISTRATOR
+    OBSERVER
 }

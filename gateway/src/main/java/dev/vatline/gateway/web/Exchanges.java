@@ -1,6 +1,8 @@
 package dev.vatline.gateway.web;
 
+import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
+import dev.vatline.runtime.Role;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -155,9 +157,11 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
         }
         stage = Simple.CHECKING;
         onLoop(Bearers.check(lobby.node, head.headers(), socket), bearer -> {
-            if (route.access() == Access.ADMINISTRATOR
-                    && !bearer.token().grant().administer()) {
-                throw new Rejection(403, "NotAllowed", "the token " + bearer + " has no right to administer");
+            if (route.access() == Access.OBSERVER && !bearer.token().grant().may(Role.OBSERVE)) {
+                throw new Rejection(403, "NotAllowed", "the token " + bearer + " has no right to observe");
+            }
+            if (route.access() == Access.OBSERVER && lobby.node.isAlone()) {
+                throw new Rejection(503, "Unavailable", Self.ALONE);
             }
             if (!lobby.admit(socket)) {
                 throw new Rejection(503, "TooManyConnections", "this node has reached web.max_connections");

@@ -112,6 +112,9 @@ public final class Requests {
         if (breach == null) {
             breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
         }
+        if (breach == null) {
+            breach = checkMethods(principal, request.acts());
+        }
         if (breach == null && once != null) {
             breach = check(once, request.acts());
         }
@@ -204,6 +207,18 @@ public final class Requests {
         if (entry.kept == 1 && entry.outcome() != null) {
             vats.notice(session.id, name);
         }
+    }
+
+    private static Outcome.@Nullable Failure checkMethods(Principal principal, List<Act> acts) {
+        for (Act act : acts) {
+            if (act instanceof Act.Send send && !Names.isHost(send.target())) {
+                String objection = principal.objection().apply(send.message());
+                if (objection != null) {
+                    return Errors.notAllowed(objection);
+                }
+            }
+        }
+        return null;
     }
 
     private static Outcome.@Nullable Failure check(FromClient.Once once, List<Act> acts) {

@@ -105,6 +105,10 @@ public final class Errors {
         return notRun("IllegalAct", why);
     }
 
+    public static Outcome.Failure notAllowed(String why) {
+        return notRun("NotAllowed", why);
+    }
+
     /** For a turn or a request that passed one of the {@link Limits}. */
     public static Outcome.Failure overLimit(String what, long size, long limit) {
         return notRun("TooLarge", what + " is " + size + ", and the limit is " + limit);

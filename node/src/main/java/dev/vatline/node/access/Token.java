@@ -11,9 +11,18 @@ import dev.vatline.wire.session.Principal;
  * @param name what an operator revokes it by
  * @param grant tokens with the same holder share their sessions, so one can replace another without a gap
  */
-public record Token(String name, String digest, Grant grant) {
+public record Token(String name, String digest, Grant grant, long expiryMillis) {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** No token has this name. It comes, with the time, before one that expires. */
+    private static final String EXPIRING = "";
+
+    public Token(String name, String digest, Grant grant) {
+        this(name, digest, grant, NEVER);
+    }
+
     public Principal principal() {
-        return new Principal(grant.holder(), grant.encode());
+        return new Principal(grant.holder(), grant.encode(), grant::objectionTo);
     }
 
     public boolean isOf(String holder) {
@@ -21,14 +30,19 @@ public record Token(String name, String digest, Grant grant) {
     }
 
     public Token withGrant(Grant other) {
-        return new Token(name, digest, other);
+        return new Token(name, digest, other, expiryMillis);
     }
 
     public void write(Encoder out) {
+        if (expiryMillis != NEVER) {
+            out.text(EXPIRING).number(expiryMillis);
+        }
         out.text(name).text(digest).bytes(grant.encode());
     }
 
     public static Token read(Decoder in) {
-        return new Token(in.text(), in.text(), Grant.decode(in.bytes()));
+        String first = in.text();
+        long expiryMillis = first.equals(EXPIRING) ? in.number() : NEVER;
+        return new Token(first.equals(EXPIRING) ? in.text() : first, in.text(), Grant.decode(in.bytes()), expiryMillis);
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.node.access;
 
+import dev.vatline.platform.wire.TokenKey;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,12 +17,22 @@ public final class Tokens {
     public static String generate(SecureRandom random) {
         byte[] secret = new byte[SECRET_BYTES];
         random.nextBytes(secret);
-        return "vat_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        return TokenKey.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     }
 
-    /** SHA-256, in hexadecimal. A secret has 256 random bits, so it needs no salt and no slow hash. */
+    /** SHA-256, in hexadecimal, of its {@link TokenKey}'s public half if it has one. A secret has 256 random bits, so it needs no salt and no slow hash. */
     public static String digest(String secret) {
-        return HexFormat.of().formatHex(sha256(secret.getBytes(StandardCharsets.UTF_8)));
+        TokenKey key = TokenKey.of(secret);
+        return key == null
+                ? HexFormat.of().formatHex(sha256(secret.getBytes(StandardCharsets.UTF_8)))
+                : digestOfKey(key.publicKey());
+    }
+
+    /** No text has the first byte that this hashes, so the public key cannot be sent as if it were a secret. */
+    public static String digestOfKey(byte[] publicKey) {
+        MessageDigest hash = newSha256();
+        hash.update((byte) 0xFF);
+        return HexFormat.of().formatHex(hash.digest(publicKey));
     }
 
     public static boolean isDigest(String text) {

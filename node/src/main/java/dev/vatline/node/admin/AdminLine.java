@@ -45,7 +45,7 @@ public final class AdminLine {
         this.lossWords = lossWords;
         loop.execute(() -> {
             dialled = dialer.dial(address, Precedence.NODE, loop, new Listener());
-            dialled.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
+            ToNode.greet(dialled, "", token, Long.MAX_VALUE);
         });
     }
 

@@ -65,6 +65,15 @@ public sealed interface AdminReply {
 
     record Tokens(List<Token> tokens) implements AdminReply {}
 
+    /** The nodes that have saved a denial. */
+    record Denied(List<String> nodes) implements AdminReply {
+        static Denied merge(List<AdminReply> replies) {
+            return new Denied(replies.stream()
+                    .flatMap(reply -> reply instanceof Denied some ? some.nodes.stream() : Stream.empty())
+                    .toList());
+        }
+    }
+
     /** The next entries of the audit log, or none at its end, and where to go on. */
     record Entries(List<AuditEntry> entries, long nextMillis, long nextNumber) implements AdminReply {}
 

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
+import dev.vatline.node.access.Denial;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.Records;
 import dev.vatline.node.telemetry.TraceId;
@@ -76,6 +77,9 @@ public sealed interface AdminRequest {
 
     /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
     record Propose(long charterVersion, Amendment amendment) implements Change {}
+
+    /** Gives a denial to those of these nodes that can be reached. Gets {@link AdminReply.Denied}. */
+    record Deny(Denial denial, List<String> nodes) implements AdminRequest {}
 
     /** Gets {@link AdminReply.Tokens}. */
     record ListTokens() implements AdminRequest {}

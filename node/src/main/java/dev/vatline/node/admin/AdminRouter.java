@@ -89,6 +89,13 @@ public final class AdminRouter {
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.OverrideGate order -> overrideIfFounded(order.group(), who, reply);
             case AdminRequest.Found _ -> found(reply);
+            case AdminRequest.Deny deny ->
+                ask(
+                        request,
+                        everyone().stream()
+                                .filter(node -> deny.nodes().contains(self.nameOf(node)))
+                                .toList(),
+                        answers -> reply.accept(AdminReply.Denied.merge(answers)));
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, who, reply);
             case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _, AdminRequest.PermitFounding _ ->

@@ -1,19 +1,25 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Topology;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
 public final class Self implements Topology {
+    public static final String ALONE =
+            "this node has heard from no other for a minute, so it cannot tell whether the token has been revoked";
+
     private record Known(
             Charter charter,
             int id,
@@ -25,6 +31,9 @@ public final class Self implements Topology {
     private volatile Known known;
     private volatile long savedVersion;
     private volatile boolean knowsTokens = true;
+    private volatile boolean isAlone;
+    private volatile List<Denial> denials = List.of();
+    private volatile LongSupplier clock = () -> 0;
     private volatile boolean areAllKeepersUp;
     private volatile String configuredRegion = "";
     private Consumer<String> whenUnfit = _ -> {};
@@ -83,7 +92,40 @@ public final class Self implements Topology {
 
     /** The time that this takes can tell of a digest, but not of a secret. */
     public @Nullable Token token(String digest) {
-        return knowsTokens ? known.tokensByDigest.get(digest) : null;
+        Token token = knowsTokens ? known.tokensByDigest.get(digest) : null;
+        return token == null || hasExpired(token) || isDenied(digest) ? null : token;
+    }
+
+    /** Whether its charter has a token, even one that has expired or been denied. */
+    public boolean listsToken(String digest) {
+        return known.tokensByDigest.containsKey(digest);
+    }
+
+    public boolean hasExpired(Token token) {
+        return token.expiryMillis() != Token.NEVER && token.expiryMillis() <= clock.getAsLong();
+    }
+
+    /** Gives it the cluster's time, for any thread to read. */
+    public void setClock(LongSupplier nowMillis) {
+        clock = nowMillis;
+    }
+
+    public boolean isDenied(String digest) {
+        return !denials.isEmpty()
+                && denials.stream().anyMatch(denial -> denial.digest().equals(digest) && listsToken(denial.byDigest()));
+    }
+
+    public void setDenials(Collection<Denial> all) {
+        denials = List.copyOf(all);
+    }
+
+    /** Whether it has heard from no node for so long that it may have missed a revocation. */
+    public boolean isAlone() {
+        return isAlone;
+    }
+
+    public void setAlone(boolean alone) {
+        isAlone = alone;
     }
 
     /** False while its charter is only that of its configuration, whose token may have been revoked long ago. */

@@ -12,6 +12,7 @@ import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
+import dev.vatline.runtime.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +29,7 @@ public final class ClientAcceptor implements Acceptor {
         void take(AdminRequest request, String holder, Consumer<AdminReply> reply);
     }
 
-    /** Past its limit a node takes this many connections of each token that can administer. They can have no session. */
+    /** Past its limit a node takes this many connections of each token that has a role. They can have no session. */
     private static final int SPARE_PLACES = 16;
 
     private final Self self;
@@ -56,7 +57,8 @@ public final class ClientAcceptor implements Acceptor {
     /** Gives a client whose token was recognized its port, or refuses it. */
     void admit(Accepted connection, Token token, long mapVersion, int version, TokenCheck.Asker handshake) {
         boolean isSpare = connected.get() >= capacity.clients;
-        if (isSpare && (!token.grant().administer() || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
+        if (isSpare
+                && (!token.grant().may(Role.OBSERVE) || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
             handshake.refused(Cause.UNAVAILABLE, fullness());
             return;
         }

@@ -5,6 +5,7 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.RequiredRoles;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.replica.ReplicaHost;
@@ -15,6 +16,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.platform.wire.ToNode;
+import dev.vatline.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -213,9 +215,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     void charterChanged() {
         Token present = self.token(token.digest());
         if (present == null) {
-            refuse(Cause.TOKEN, "the token has been revoked");
+            refuse(Cause.TOKEN, self.hasExpired(token) ? "the token has expired" : "the token has been revoked");
         } else if (!token.equals(present)) {
             refuse(Cause.UNAVAILABLE, "the token's rights have changed: connect again");
+        } else if (self.isAlone() && !(stage instanceof Welcomed)) {
+            refuse(Cause.UNAVAILABLE, Self.ALONE);
         } else if (self.id() == ClusterMap.NOBODY) {
             redirect(ClusterMap.NOBODY);
         } else if (stage instanceof Attached(KernelDriver driver, long _)
@@ -229,6 +233,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     void tick() {
         if (++idleTicks > MAX_IDLE_TICKS) {
             refuse(Cause.UNAVAILABLE, "the client sent nothing for " + MAX_IDLE_TICKS + " seconds");
+        } else if (self.hasExpired(token)) {
+            charterChanged();
         }
     }
 
@@ -292,14 +298,36 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     }
 
     private void administer(ToNode.Administer request) {
-        if (token.grant().administer()) {
+        if (token.grant().roles().isEmpty()) {
+            send(answer(request, lacks(Role.ADMINISTER)));
+            return;
+        }
+        AdminRequest asked = AdminRequest.decode(request.request());
+        AdminReply refusal = refusalOf(asked);
+        if (refusal == null) {
             acceptor.administer(
-                    AdminRequest.decode(request.request()),
+                    asked,
                     token,
                     reply -> connection.send(answer(request, reply).encode()));
         } else {
-            send(answer(request, new AdminReply.Refused("the token " + token.name() + " has no right to administer")));
+            send(answer(request, refusal));
         }
+    }
+
+    private @Nullable AdminReply refusalOf(AdminRequest request) {
+        Role needed = RequiredRoles.of(request);
+        if (!token.grant().may(needed)) {
+            return lacks(needed);
+        }
+        if (request instanceof AdminRequest.Deny deny
+                && !deny.denial().byDigest().equals(token.digest())) {
+            return new AdminReply.Refused("a denial must name the token that sends it");
+        }
+        return self.isAlone() && !RequiredRoles.isTakenAlone(request) ? new AdminReply.Unavailable(Self.ALONE) : null;
+    }
+
+    private AdminReply lacks(Role right) {
+        return new AdminReply.Refused("the token " + token.name() + " has no right to " + right);
     }
 
     private static FromNode answer(ToNode.Administer request, AdminReply reply) {

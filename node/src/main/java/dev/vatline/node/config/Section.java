@@ -20,7 +20,6 @@ import org.tomlj.TomlTable;
 
 /** One table of a TOML file. Whatever is wrong in it is reported with its key and line. */
 final class Section {
-    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h|d)");
 
     private static final Pattern VARIABLE = Pattern.compile("\\$\\{(\\w+)}");
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6}) ?([KMGT])iB", Pattern.CASE_INSENSITIVE);
@@ -117,18 +116,8 @@ final class Section {
             return absent;
         }
         String expected = "a time in quotes, such as \"250ms\", \"30s\", \"10m\", \"2h\" or \"7d\"";
-        Matcher parts = DURATION.matcher(value(key, String.class, expected).strip());
-        if (!parts.matches()) {
-            throw mistake(key, "must be " + expected);
-        }
-        Duration unit = switch (parts.group(2)) {
-            case "ms" -> Duration.ofMillis(1);
-            case "s" -> Duration.ofSeconds(1);
-            case "m" -> Duration.ofMinutes(1);
-            case "h" -> Duration.ofHours(1);
-            default -> Duration.ofDays(1);
-        };
-        long millis = unit.toMillis() * Long.parseLong(parts.group(1));
+        long millis =
+                Times.millis(value(key, String.class, expected)).orElseThrow(() -> mistake(key, "must be " + expected));
         if (millis < lowest || millis > Duration.ofDays(3650).toMillis()) {
             throw mistake(key, "must be from " + lowest + "ms to 3650d");
         }

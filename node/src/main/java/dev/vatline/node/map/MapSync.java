@@ -39,6 +39,7 @@ public final class MapSync implements MapLeader.Outlet {
     private static final Logger LOG = LoggerFactory.getLogger(MapSync.class);
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
+    private static final long ALONE_AFTER_MILLIS = 60_000;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
@@ -81,6 +82,7 @@ public final class MapSync implements MapLeader.Outlet {
     private boolean isMeasuring;
     private boolean hasFile;
     private int unansweredCheckIns;
+    private long heardMillis;
     private long sweptVersion;
     private long fetchedVersion;
     private long fetchAgainMillis = Long.MIN_VALUE;
@@ -107,6 +109,7 @@ public final class MapSync implements MapLeader.Outlet {
         this.listener = listener;
         channels = peers.channels();
         routes = peers.routes();
+        heardMillis = loop.steadyMillis();
         hasFile = storage.load(Charter.FILE) != null;
         self.setKnowsTokens(hasFile);
     }
@@ -142,6 +145,10 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     public void received(Sender sender, PeerMessage.OfMap message) {
+        if (sender.node() != self.id() || message instanceof PeerMessage.Counted) {
+            heardMillis = loop.steadyMillis();
+            self.setAlone(false);
+        }
         MapLeader keeper = listener.mapLeader();
         switch (message) {
             case PeerMessage.Here(long version, boolean isSaved) -> {
@@ -308,6 +315,13 @@ public final class MapSync implements MapLeader.Outlet {
             if (unansweredCheckIns > 0) {
                 self.setAllKeepersUp(false);
                 askPeers(unansweredCheckIns - 1);
+                if (self.id() != ClusterMap.NOBODY
+                        && !self.isAlone()
+                        && loop.steadyMillis() - heardMillis > ALONE_AFTER_MILLIS) {
+                    LOG.warn("Refusing clients: no other node has been heard from for a minute");
+                    self.setAlone(true);
+                    listener.charterChanged();
+                }
             }
             unansweredCheckIns++;
             measureAndCheckIn();
@@ -329,7 +343,7 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     /**
-     * A revocation must spread by any path. Each round asks one node that each loop is already connected to, and one at a
+     * A revocation must spread by any path. Each round asks one node that each loop is already connected to, one of its own region, and one at a
      * distance of 1, 2, 4 and so on in the map, so that few connections are opened however long the keepers are away.
      */
     private void askPeers(int round) {
@@ -339,6 +353,14 @@ public final class MapSync implements MapLeader.Outlet {
             int peer = (self.id() + (1 << (round % distances))) % nodes;
             channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
             listener.pingPeers(round);
+            String region = self.map().node(self.id()).region();
+            List<ClusterMap.Member> near = self.map().members().stream()
+                    .filter(node -> node.region().equals(region) && node.id() != self.id())
+                    .toList();
+            if (!near.isEmpty()) {
+                channels.send(
+                        near.get((self.id() + round) % near.size()).id(), Lane.LINKS, new PeerMessage.Ping(), true);
+            }
         }
     }
 

@@ -51,8 +51,10 @@ record TokenChanges(CharterDraft draft) {
                 draft.tokens.stream().filter(token -> token.name().equals(name)).toList();
         draft.tokens.removeAll(revoked);
         draft.pastRights = new Holders(revoked, draft.pastRights).rights();
-        if (draft.tokens.stream().noneMatch(token -> token.grant().administer())) {
-            throw new Objection("%s is the last token that can administer: create another first".formatted(name));
+        if (draft.tokens.stream()
+                .noneMatch(token -> token.grant().administer() && token.expiryMillis() == Token.NEVER)) {
+            throw new Objection(
+                    "%s is the last token that can administer and never expires: create another first".formatted(name));
         }
     }
 
@@ -83,7 +85,8 @@ record TokenChanges(CharterDraft draft) {
 
     private static void requireSmall(Grant grant) throws Objection {
         if (grant.encode().length > MAX_TOKEN_BYTES) {
-            throw new Objection("a token's names may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
+            throw new Objection(
+                    "a token's names and methods may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
         }
     }
 }

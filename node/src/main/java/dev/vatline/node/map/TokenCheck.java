@@ -5,6 +5,11 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode.Cause;
+import dev.vatline.platform.wire.TokenProof;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Finds the token that a secret belongs to, on the first loop. */
 public final class TokenCheck {
@@ -29,6 +34,7 @@ public final class TokenCheck {
     private final Loop loop;
     private final Self self;
     private final MapSync map;
+    private final Map<String, byte[]> verified = new HashMap<>();
 
     public TokenCheck(Loop loop, Self self, MapSync map) {
         this.loop = loop;
@@ -36,14 +42,39 @@ public final class TokenCheck {
         this.map = map;
     }
 
-    public void start(String secret, Asker asker) {
-        look(Tokens.digest(secret), asker, LOOKS);
+    /** Takes what a client's hello has. A proof is always the same for this node, so it is verified once, away from the loop. */
+    public void start(String shown, Asker asker) {
+        TokenProof proof = TokenProof.parse(shown);
+        String digest = proof == null ? Tokens.digest(shown) : Tokens.digestOfKey(proof.publicKey());
+        if (proof == null || MessageDigest.isEqual(proof.signature(), verified.get(digest))) {
+            find(digest, asker);
+            return;
+        }
+        var isGenuine = new AtomicBoolean();
+        loop.offload(() -> isGenuine.set(proof.isFor(self.name())), _ -> {
+            if (!isGenuine.get()) {
+                asker.refused(Cause.TOKEN, "the token's proof is not for this node");
+                return;
+            }
+            if (self.listsToken(digest)) {
+                verified.put(digest, proof.signature());
+            }
+            find(digest, asker);
+        });
+    }
+
+    public void find(String digest, Asker asker) {
+        look(digest, asker, LOOKS);
     }
 
     private void look(String digest, Asker asker, int looksLeft) {
         Token token = self.token(digest);
         if (token != null) {
             asker.recognized(token);
+        } else if (self.isDenied(digest)) {
+            asker.refused(Cause.TOKEN, "the token has been revoked");
+        } else if (self.knowsTokens() && self.listsToken(digest)) {
+            asker.refused(Cause.TOKEN, "the token has expired");
         } else if (looksLeft > 0 || (looksLeft > -LOOKS_FOR_PROOF && map.isAnswered() && !map.isConfirmed())) {
             map.refresh();
             loop.schedule(LOOK_NANOS, () -> {

@@ -14,8 +14,10 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private final PacketWriter writer = new PacketWriter();
     private final AtomicBoolean writeDue = new AtomicBoolean();
     private final Runnable write = this::write;
+
+    /** The name of the node that was dialled, once it is trusted. */
+    private final CompletableFuture<String> certified = new CompletableFuture<>();
 
     boolean held;
 
@@ -74,6 +79,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
             writer.add(packet);
             requestWrite();
         }
+    }
+
+    @Override
+    public final void greet(Function<@Nullable String, byte[]> hello) {
+        certified.thenAccept(node -> send(hello.apply(node)));
     }
 
     @Override
@@ -352,18 +362,23 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     }
 
     /** Only a connection that this side dialled has a listener so early. */
-    private boolean isTrusted(Channel shaken) {
-        return listener == null
-                || !(Tls.peerOf(shaken.pipeline().get(SslHandler.class).engine().getSession())
-                        instanceof Peer.Node(String name))
-                || listener.trusts(name);
+    private boolean checkName(Channel shaken) {
+        if (listener != null
+                && Tls.peerOf(shaken.pipeline().get(SslHandler.class).engine().getSession())
+                        instanceof Peer.Node(String name)) {
+            if (!listener.trusts(name)) {
+                return false;
+            }
+            certified.complete(name);
+        }
+        return true;
     }
 
     private final class Events extends ChannelInboundHandlerAdapter {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent handshake) {
-                if (handshake.isSuccess() && !isTrusted(context.channel())) {
+                if (handshake.isSuccess() && !checkName(context.channel())) {
                     abort("the other side's certificate is of a node that has been removed");
                 } else if (handshake.isSuccess()) {
                     secured = true;

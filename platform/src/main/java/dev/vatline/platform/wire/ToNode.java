@@ -3,6 +3,7 @@ package dev.vatline.platform.wire;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
+import dev.vatline.platform.Connection;
 
 /**
  * What a client says to a node, one to a packet. It sends {@link Hello}, and then waits for {@link FromNode.Welcome}:
@@ -16,6 +17,7 @@ public sealed interface ToNode {
      * It keeps its form in every version.
      *
      * @param cluster the name of the cluster that the client expects, or empty for any
+     * @param token the text of a {@link TokenProof}, or a secret
      * @param mapVersion of the map that the client has, or zero
      * @param versions those that the client can speak
      */
@@ -45,6 +47,11 @@ public sealed interface ToNode {
 
     /** An operator's request, which needs a token with the right to administer, and a connection that is not attached. */
     record Administer(long id, byte[] request) implements ToNode {}
+
+    /** Sends the {@link Hello} on a connection that has just been dialled. */
+    static void greet(Connection dialled, String cluster, String secret, long mapVersion) {
+        dialled.greet(node -> new Hello(VERSION, cluster, TokenKey.show(secret, node), mapVersion).encode());
+    }
 
     default byte[] encode() {
         return switch (this) {

@@ -6,6 +6,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
@@ -16,6 +17,7 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ShownNames;
+import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +55,7 @@ record Reception(
 
     @Override
     public Remote create(Order order, boolean mayExist, String caller) {
-        requireAdministrator("create vats");
+        require(Role.DEPLOY, "create vats");
         Refusals.checkName("vat", order.name());
         order.beside().ifPresent(neighbour -> Refusals.checkName("vat", neighbour));
         if (!order.program().isEmpty()) {
@@ -76,7 +78,7 @@ record Reception(
 
     @Override
     public Promise<List<Directory.Entry>> list(String prefix, String after, int limit, String caller) {
-        requireAdministrator("list vats");
+        require(Role.OBSERVE, "list vats");
         if (limit < 1 || limit > MOST_VATS_LISTED) {
             throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
         }
@@ -86,7 +88,7 @@ record Reception(
 
     @Override
     public Promise<Void> end(String name, String caller) {
-        requireAdministrator("end vats");
+        require(Role.ADMINISTER, "end vats");
         Refusals.checkName("vat", name);
         countChange();
         return audited("end", name, "", hosts.shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
@@ -94,7 +96,7 @@ record Reception(
 
     @Override
     public Promise<Directory.Entry> move(Move move) {
-        requireAdministrator("move vats");
+        require(Role.OPERATE, "move vats");
         Refusals.checkName("vat", move.name());
         String detail = move.kernel().map(kernel -> "to kernel " + kernel).orElse("")
                 + move.region().map(region -> "to " + Values.quote(region)).orElse("")
@@ -162,6 +164,13 @@ record Reception(
         if (!mayLookUp(vat)) {
             return hosts.shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
         }
+        Grant grant = Objects.requireNonNull(hosts.grant());
+        for (Packed message : messages) {
+            String objection = grant.objectionTo(new Value(message.bytes(), new long[0]));
+            if (objection != null) {
+                throw new Refusals.NotAllowed(objection);
+            }
+        }
         return hosts.shardOf(key)
                 .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
     }
@@ -189,7 +198,8 @@ record Reception(
     @Override
     public Promise<ProgramInfo> deployWith(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options) {
-        requireAdministrator("deploy programs");
+        require(Role.DEPLOY, "deploy programs");
+        requireRightsFor(options);
         Refusals.checkName("program", program);
         if (options.adopts() && reach.isPresent()) {
             throw new Refusal(
@@ -205,14 +215,15 @@ record Reception(
 
     @Override
     public Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
-        requireAdministrator("check programs");
+        require(Role.DEPLOY, "check programs");
+        options.ifPresent(this::requireRightsFor);
         Refusals.checkName("program", program);
         return hosts.shardOf(program).checkRelease(program, jar, intent, options);
     }
 
     @Override
     public Promise<ProgramInfo> rollBack(String program, Optional<Integer> version) {
-        requireAdministrator("roll programs back");
+        require(Role.DEPLOY, "roll programs back");
         Refusals.checkName("program", program);
         String detail = version.map(number -> "to version " + number).orElse("");
         var reverted = hosts.shardOf(program).revert(program, version);
@@ -221,14 +232,14 @@ record Reception(
 
     @Override
     public Promise<List<ProgramInfo>> programs() {
-        requireAdministrator("list programs");
+        require(Role.OBSERVE, "list programs");
         var parts = hosts.askEveryShard(Host::listProgramsOfShard);
         return hosts.after(parts).mergePrograms(parts);
     }
 
     @Override
     public Promise<List<String>> relist(List<Integer> heirs) {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         if (heirs.size() != hosts.topology().shards()) {
             throw new Refusal("the directory has " + hosts.topology().shards() + " shards, not " + heirs.size());
         }
@@ -246,7 +257,7 @@ record Reception(
     }
 
     private Promise<Void> holdEverywhere(Function<Host, Promise<Void>> hold) {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         // The heirs of lost shards are not shards yet.
         var parts = hosts.askEveryKernel(hold);
         return hosts.after(parts).allKept(parts);
@@ -254,7 +265,7 @@ record Reception(
 
     @Override
     public Promise<Void> forgetLostKeys() {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         var parts = hosts.askEveryShard(Host::forgetLostKeysOfShard);
         return audited("abandon", "", "forget keys", hosts.after(parts).allKept(parts), HostSteps::auditEnd);
     }
@@ -315,10 +326,17 @@ record Reception(
         return grant == null || grant.mayLookUp(vat);
     }
 
-    private void requireAdministrator(String what) {
+    /** Even checking a trusted jar runs its code, with all the rights of the node's process. */
+    private void requireRightsFor(DeployOptions options) {
+        if (options.trusted()) {
+            require(Role.ADMINISTER, "deploy trusted programs");
+        }
+    }
+
+    private void require(Role role, String what) {
         Grant grant = hosts.grant();
-        if (grant != null && !grant.administer()) {
-            throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to administer");
+        if (grant != null && !grant.may(role)) {
+            throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to " + role);
         }
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. Like TCP's, it can stay open for a while after the other end has gone. */
@@ -52,6 +53,13 @@ final class Socket implements Accepted {
         from.sockets().add(near);
         near.outgoing.add(new Segment.Open(precedence), network.connectNanos(from, to));
         return near;
+    }
+
+    @Override
+    public void greet(Function<@Nullable String, byte[]> hello) {
+        if (other != null && other.host.identity() instanceof Peer.Node(String name)) {
+            send(hello.apply(name));
+        }
     }
 
     @Override

@@ -21,6 +21,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Does a run's {@link Chore}s, and demands that they all come to an end once the world has healed. */
 final class Operator {
-    private static final String SECRET = "a secret";
+    private static final String SECRET = TokenKey.PREFIX + "secret";
     private static final String TOKEN = "doomed";
     private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final int STOPS = 3;

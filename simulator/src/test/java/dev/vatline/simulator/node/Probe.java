@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
@@ -38,6 +40,13 @@ final class Probe implements Connection.Listener {
     Probe send(byte[] packet) {
         connection.send(packet);
         return this;
+    }
+
+    AdminReply ask(AdminRequest request) {
+        heard.clear();
+        send(new ToNode.Administer(1, request.encode()).encode());
+        world.runUntil(() -> !heard.isEmpty());
+        return AdminReply.decode(((FromNode.Administered) last()).reply());
     }
 
     Host host() {

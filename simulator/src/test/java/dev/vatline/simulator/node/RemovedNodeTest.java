@@ -3,7 +3,14 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.platform.wire.TokenKey;
+import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -11,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has been removed, and its machine still has its certificate and its address. */
 class RemovedNodeTest {
@@ -31,13 +37,30 @@ class RemovedNodeTest {
     }
 
     @Test
-    @ExpectedToFail("a client learns the removed names from a node, and sends its token before it has met any")
-    void norDoesOneThatStartsLater() {
+    void whatAClientThatStartsLaterShowsItOpensNoOtherNode() {
+        String secret = TokenKey.PREFIX + "secret";
+        new Operator(world, "east")
+                .amend(new Amendment.Issue(new Token("teller", Tokens.digest(secret), Grant.everything("teller"))));
         remove();
-        world.clientProcess("teller", "east");
-        stopTheOthers();
+        List<String> shown = new ArrayList<>();
+        world.network().tap((Host from, Host to, byte[] packet) -> {
+            if (to == removed.host()
+                    && from.name().equals("teller")
+                    && ToNode.decode(packet) instanceof ToNode.Hello hello) {
+                shown.add(hello.token());
+            }
+        });
+        world.clientProcess(
+                "teller", "east", _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, secret));
+        world.runUntil(() -> !shown.isEmpty());
 
-        assertThat(senders).doesNotContain("teller");
+        assertThat(Probe.client(world, "east-0", shown.getFirst()).refusal().message())
+                .contains("not for this node");
+        assertThat(Probe.client(world, "east-0", TokenKey.show(secret, "east-0"))
+                        .last())
+                .isInstanceOf(FromNode.Welcome.class);
+        assertThat(Probe.client(world, "east-0", shown.getFirst()).refusal().message())
+                .contains("not for this node");
     }
 
     private void remove() {

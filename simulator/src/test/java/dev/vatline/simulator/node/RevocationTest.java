@@ -2,11 +2,15 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Denier;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Self;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.platform.wire.ToNode;
@@ -22,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is revoked while one node, which is no keeper, cannot be told by the keepers. */
 class RevocationTest {
@@ -132,18 +135,73 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail("a node that is cut off cannot tell a revoked token from those whose calls must go on")
     void aNodeThatStaysCutOffStopsTakingIt() {
-        cutOff(_ -> true);
+        Cut cut = cutOff(_ -> true);
         revoke();
-        world.run(Duration.ofMinutes(5));
+        world.run(Duration.ofSeconds(70));
 
-        assertThat(Probe.client(world, stray, SECRET).last()).isInstanceOf(FromNode.Refused.class);
+        assertThat(Probe.client(world, stray, SECRET)
+                        .send(new ToNode.Attach(0).encode())
+                        .refusal()
+                        .message())
+                .isEqualTo(Self.ALONE);
+        assertThat(askStray(new AdminRequest.ListTokens())).isEqualTo(new AdminReply.Unavailable(Self.ALONE));
+        assertThat(askStray(new AdminRequest.Status())).isInstanceOf(AdminReply.Reports.class);
+
+        cut.mend();
+        world.run(Duration.ofSeconds(10));
+        assertThat(Probe.client(world, stray, SECRET).refusal().cause()).isEqualTo(Cause.TOKEN);
+        assertThat(Probe.client(world, stray, World.TOKEN).ask(new AdminRequest.ListTokens()))
+                .isInstanceOf(AdminReply.Tokens.class);
+    }
+
+    @Test
+    void aRegionThatIsCutOffGoesOnServingAndTakesADenial() {
+        world.network().partition(hosts(name -> name.startsWith("west")), hosts(name -> !name.startsWith("west")));
+        long version = revoke();
+        world.run(Duration.ofMinutes(3));
+        assertThat(askStray(new AdminRequest.ListTokens())).isInstanceOf(AdminReply.Tokens.class);
+        thief = Probe.client(world, stray, SECRET);
+        AdminClient command = world.operator("east");
+        // Only its neighbours can tell it.
+        world.network().partition(hosts(stray::equals), List.of(world.hosts().getLast()));
+
+        AdminReply.Reports status = operator.status();
+        var denial = new Denial(LEAKED.digest(), Tokens.digest(World.TOKEN));
+        assertThat(status.nodesBehind(version)).hasSize(3);
+        assertThat(world.await(new Denier(command, status.map(), denial).tell(status.nodesBehind(version))))
+                .isEmpty();
+
+        assertThat(thief.refusal().cause()).isEqualTo(Cause.TOKEN);
+        world.node(stray).losePower();
+        world.node(stray).restart();
+        world.run(Duration.ofSeconds(5));
+        assertThat(Probe.client(world, stray, SECRET).refusal().cause()).isEqualTo(Cause.TOKEN);
+    }
+
+    @Test
+    void aRevokedTokensDenialEndsOnceTheNodeHearsOfThat() {
+        Cut cut = cutOff(_ -> true);
+        revoke();
+        String admin = Tokens.digest(World.TOKEN);
+
+        assertThat(askStray(new AdminRequest.Deny(new Denial(admin, admin), List.of(stray))))
+                .isInstanceOf(AdminReply.Refused.class);
+        assertThat(askStray(new AdminRequest.Deny(new Denial(admin, LEAKED.digest()), List.of(stray))))
+                .isEqualTo(new AdminReply.Denied(List.of(stray)));
+        cut.mend();
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(Probe.client(world, stray, World.TOKEN).last()).isInstanceOf(FromNode.Welcome.class);
     }
 
     @Test
     void aRevocationWhoseAnswerWasLostCanBeAskedForAgain() {
         assertThat(revoke()).isEqualTo(revoke());
+    }
+
+    private AdminReply askStray(AdminRequest request) {
+        return Probe.client(world, stray, SECRET).ask(request);
     }
 
     private long revoke() {

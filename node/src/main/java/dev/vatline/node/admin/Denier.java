@@ -1,0 +1,46 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.node.access.Denial;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Takes a denial to the nodes that have not heard of a revocation from the keepers. */
+public record Denier(AdminClient client, ClusterMap map, Denial denial) {
+    /** Dials each of them, and has one that answers in each region tell the rest. Completes with those that remain. */
+    public CompletableFuture<List<String>> tell(List<String> unaware) {
+        return ask(members(unaware), node -> List.of(node.name())).thenCompose(told -> {
+            List<String> rest = without(unaware, told);
+            Map<String, Member> messengers = new TreeMap<>();
+            members(rest.isEmpty() ? List.of() : told).forEach(node -> messengers.putIfAbsent(node.region(), node));
+            return ask(messengers.values(), _ -> rest).thenApply(more -> without(rest, more));
+        });
+    }
+
+    private CompletableFuture<List<String>> ask(Collection<Member> nodes, Function<Member, List<String>> recipients) {
+        List<CompletableFuture<AdminReply>> replies = nodes.stream()
+                .map(node -> client.startingAt(List.of(node.address()))
+                        .ask(new AdminRequest.Deny(denial, recipients.apply(node)), Duration.ZERO))
+                .toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> AdminReply.Denied.merge(
+                                replies.stream().map(CompletableFuture::join).toList())
+                        .nodes());
+    }
+
+    private List<Member> members(List<String> names) {
+        return map.members().stream()
+                .filter(node -> names.contains(node.name()))
+                .toList();
+    }
+
+    private static List<String> without(List<String> all, List<String> some) {
+        return all.stream().filter(name -> !some.contains(name)).toList();
+    }
+}
