@@ -41,4 +41,5 @@ The random runs have one build in one JVM, and so meet no mixed cluster.
 **Wrong guesses.**
 
 - Every first map was to have version 4 for ever. A release that has dropped 4 could then never start on an empty folder.
+- Any map of a later version was refused. The audit then found that the old `vatline cycles` said that the map had no leader. Now only a node needs the version, and a command only the format.
 - A version that is a constant `int` is copied into each class that reads it, so changing it takes a whole build. It is now a record.

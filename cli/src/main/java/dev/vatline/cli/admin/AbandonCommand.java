@@ -1,6 +1,7 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.api.Failure;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.order.Survey;
@@ -9,6 +10,8 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
@@ -71,7 +74,12 @@ public final class AbandonCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterMap map = operator.charter().map();
+        Charter charter = operator.charter();
+        // The command reads the kernels' rows itself.
+        if (!Versions.OF_RELEASE.has(charter.clusterVersion())) {
+            throw new IllegalStateException(ClusterVersion.explainLack(charter.clusterVersion()));
+        }
+        ClusterMap map = charter.map();
         List<Integer> lost = choose(map);
         if (!lost.isEmpty() && !isSure) {
             System.out.printf(

@@ -208,16 +208,14 @@ public record Charter(
         return out.list(pastRights, (rights, to) -> to.bytes(rights.encode())).finish();
     }
 
+    /** It reads that of a later cluster version too, if the format is the same, so that the last release's commands go on working. */
     public static Charter decode(byte[] bytes) {
         int clusterVersion = ClusterVersion.of(bytes);
-        if (clusterVersion > Versions.OF_RELEASE.newest()) {
+        if (bytes[0] != FORMAT) {
             throw new MalformedException(ClusterVersion.explainLack(clusterVersion));
         }
         Charter charter = Decoder.whole(bytes, in -> {
-            int format = in.tag();
-            if (format != FORMAT) {
-                throw Decoder.unknown("charter", format);
-            }
+            in.tag();
             in.count();
             return new Charter(
                     in.number(),
