@@ -38,6 +38,9 @@ The hellos, the refusals, the fetching of the map and its first two fields never
 The patch is applied to a copy of its files, which are compiled into copies of the jars. That takes seconds, so `RollingUpgradeIT` does it in every run of the tests. The audit's `rolling` uses the same build under load.
 The random runs have one build in one JVM, and so meet no mixed cluster.
 
+`FormatsTest` keeps a mark for each class that writes bytes, and for each family of types that is encoded by reflection. Samples of bytes would prove more, but only of the forms that someone thought to sample.
+The marks come from the bytecode, so a new writer is found by itself. Renaming a field that is written changes a mark too, and giving the same bytes a new meaning does not.
+
 **Wrong guesses.**
 
 - Every first map was to have version 4 for ever. A release that has dropped 4 could then never start on an empty folder.
