@@ -59,7 +59,8 @@ final class NodeCertificates implements AutoCloseable {
         if (separate != null) {
             return () -> separate.get().context;
         }
-        return webIdentity == null ? () -> null : WebTls.ofNode(tls)::get;
+        Supplier<SslContext> own = WebTls.ofNode(tls);
+        return () -> webIdentity == null ? null : own.get();
     }
 
     /** When the authority's, the node's and the web port's certificates expire, by those kinds. */

@@ -48,7 +48,6 @@ public final class PeerRouter implements Channels.Events {
         void routeChanged(int group);
     }
 
-    private final Loop loop;
     private final Self self;
     private final Options options;
     private final Listener listener;
@@ -71,7 +70,6 @@ public final class PeerRouter implements Channels.Events {
             Options options,
             SplittableRandom random,
             Listener listener) {
-        this.loop = loop;
         this.self = self;
         this.listener = listener;
         this.random = random;
