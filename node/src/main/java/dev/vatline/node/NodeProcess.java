@@ -178,6 +178,7 @@ public final class NodeProcess implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        certificates.close();
         handshakes.close();
         control.close();
         loops.forEach(NettyLoop::close);
