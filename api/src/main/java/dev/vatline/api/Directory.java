@@ -13,6 +13,12 @@ public interface Directory {
     /** Fails with {@code NoSuchVat} if the name is free. */
     <T extends Remote> T lookup(String name, Class<T> type);
 
+    /**
+     * A reference to a service: workers or an HTTP address outside the cluster. Calls in one lane, such as an account's, run one
+     * at a time and in order. Different lanes run side by side. A {@link #lookup} of a service gives the lane {@code ""}.
+     */
+    <T extends Remote> T service(String name, Class<T> type, String lane);
+
     /** Fails with {@code VatExists} if the name is taken. If the constructor throws, the name stays free. */
     <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint);
 

@@ -34,6 +34,7 @@ import dev.vatline.cli.programs.EnvCommand;
 import dev.vatline.cli.programs.NewCommand;
 import dev.vatline.cli.programs.ProgramsCommand;
 import dev.vatline.cli.programs.RollbackCommand;
+import dev.vatline.cli.programs.ServicesCommand;
 import dev.vatline.cli.programs.TypeScriptCommand;
 import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
@@ -67,6 +68,7 @@ public final class Main {
             ProgramsCommand.class,
             TypeScriptCommand.class,
             VatsCommand.class,
+            ServicesCommand.class,
             CallCommand.class,
             EnvCommand.class,
             NodeCommand.class,

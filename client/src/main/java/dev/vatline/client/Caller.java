@@ -23,6 +23,9 @@ final class Caller {
     @Nullable
     UUID call;
 
+    /** Whether it is the loop, which cannot wait for room to send. */
+    boolean isLoop;
+
     /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
     Outcome.@Nullable Failure refusal;
 

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class Client implements Directory, AutoCloseable {
     private final Incarnation session;
     private final Lifecycle lifecycle;
+    private final Loop loop;
+    private final Environment.Threads threads;
     private final ProgramWaits waits;
     private final Blocks blocks;
     private final Offers offers;
@@ -47,6 +49,8 @@ public final class Client implements Directory, AutoCloseable {
 
     private Client(ClientOptions options, Environment environment) {
         session = new Incarnation(options, environment);
+        loop = environment.loop();
+        threads = environment.threads();
         lifecycle = new Lifecycle(options, environment, session);
         waits = new ProgramWaits(session, environment);
         blocks = new Blocks(session.scope);
@@ -86,6 +90,11 @@ public final class Client implements Directory, AutoCloseable {
     @Override
     public <T extends Remote> T lookup(String name, Class<T> type) {
         return directory.lookup(name, type);
+    }
+
+    @Override
+    public <T extends Remote> T service(String name, Class<T> type, String lane) {
+        return directory.service(name, type, lane);
     }
 
     @Override
@@ -215,7 +224,25 @@ public final class Client implements Directory, AutoCloseable {
         return offers.publish(label, type, object);
     }
 
-    /** In an exported method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */
+    /** As {@link #serve(String, Class, Remote, int)}, with up to 16 calls at once. */
+    public <R extends Remote> Worker serve(String service, Class<R> type, R object) {
+        return serve(service, type, object, Worker.USUAL_ROOM);
+    }
+
+    /**
+     * Makes this process one of a service's workers. Each call runs on a virtual thread of its own, and may be repeated with the same
+     * {@link #callId}. What the method returns is the answer, and so is a {@code Refusal} or a {@link Failure} that it throws. After any
+     * other exception the call is attempted again.
+     */
+    public <R extends Remote> Worker serve(String service, Class<R> type, R object, int atOnce) {
+        if (atOnce < 1) {
+            throw new IllegalArgumentException("a worker must take at least one call at once");
+        }
+        var attempts = new MethodAttempts(session, threads, Offers.target(type, object));
+        return Worker.start(session, loop, service, atOnce, false, attempts);
+    }
+
+    /** In an exported or a worker's method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */
     public UUID callId() {
         UUID call = session.scope.caller().call;
         if (call == null) {

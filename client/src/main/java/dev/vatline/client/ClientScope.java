@@ -194,7 +194,7 @@ final class ClientScope implements Scope {
     /** Waits until there is room to send. */
     void pace() {
         CompletableFuture<Void> room = intake.room();
-        if (room != null && threads.mayPace()) {
+        if (room != null && threads.mayPace() && !caller().isLoop) {
             threads.stall(room);
         }
     }

@@ -20,6 +20,9 @@ record Environment(Loop loop, Dialer dialer, RandomGenerator random, Threads thr
         /** Runs the calls on exported objects, one at a time and in order. */
         Executor objects();
 
+        /** Runs a task beside all others. The result interrupts it, if that can be done. */
+        Runnable start(Runnable task);
+
         /** Returns once {@code done} has completed, normally or not. A callback that waits so lets later ones go ahead. */
         void block(CompletableFuture<?> done);
 

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +92,10 @@ final class Incarnation implements Line.Owner {
         if (!ended.isDone()) {
             environment.loop().execute(() -> guard(task));
         }
+    }
+
+    Executor callbacks() {
+        return environment.threads().callbacks();
     }
 
     /** A lasting session's age counts from before the search for its kernel. */

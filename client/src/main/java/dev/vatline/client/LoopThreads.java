@@ -33,6 +33,12 @@ final class LoopThreads implements Environment.Threads {
     }
 
     @Override
+    public Runnable start(Runnable task) {
+        callbacks().execute(task);
+        return () -> {};
+    }
+
+    @Override
     public void block(CompletableFuture<?> done) {
         if (!done.isDone()) {
             waiter.waitUntil(done::isDone);

@@ -156,7 +156,7 @@ final class Offers {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 
-    private static ExportedObject.Target target(Class<? extends Remote> type, Remote object) {
+    static ExportedObject.Target target(Class<? extends Remote> type, Remote object) {
         if (!type.isInterface()) {
             throw new IllegalArgumentException(type.getName() + " is not an interface");
         }

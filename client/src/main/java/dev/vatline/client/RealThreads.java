@@ -59,6 +59,11 @@ final class RealThreads implements Environment.Threads {
     }
 
     @Override
+    public Runnable start(Runnable task) {
+        return Thread.startVirtualThread(task)::interrupt;
+    }
+
+    @Override
     public void block(CompletableFuture<?> done) {
         try {
             done.get();

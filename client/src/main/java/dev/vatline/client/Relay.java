@@ -10,10 +10,14 @@ import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,6 +36,15 @@ public final class Relay {
 
         /** Nothing in the cluster refers to it any more. It must not use the relay before it returns. */
         void collected();
+    }
+
+    /** Attempts calls at a service's endpoint. Neither they nor their answers have references. */
+    public interface Poster {
+        /**
+         * @param done takes the outcome on any thread, and whether that is final
+         * @return what cancels the attempt
+         */
+        Runnable post(ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done);
     }
 
     private final Loop loop;
@@ -81,6 +94,25 @@ public final class Relay {
     /** As {@link Client#traced}. */
     public <T extends @Nullable Object> T traced(@Nullable Trace trace, Supplier<T> block) {
         return session.scope.traced(trace, block);
+    }
+
+    /** Serves a service that has an endpoint. */
+    public Worker serve(String service, Poster poster) {
+        return Worker.start(session, loop, service, ServicePolicy.MOST_CONCURRENCY, true, (job, policy, done) -> {
+            if (!job.message().references().isEmpty()) {
+                done.report(
+                        ClientFailures.notRun(
+                                "UnsupportedType", "a call that is posted can have no reference or promise"),
+                        List.of(),
+                        true);
+                return () -> {};
+            }
+            return poster.post(
+                    policy.endpoint().orElseThrow(),
+                    job.id(),
+                    job.message().unpack(session.scope),
+                    (outcome, isFinal) -> done.report(outcome, List.of(), isFinal));
+        });
     }
 
     /** It comes with one copy. */

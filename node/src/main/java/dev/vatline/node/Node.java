@@ -47,9 +47,11 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -197,6 +199,13 @@ public final class Node implements Acceptor {
     /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
     public @Nullable Token token(String secret) {
         return self.token(Tokens.digest(secret));
+    }
+
+    /** Returns its secret, which only this process knows. */
+    String newOwnToken(Grant grant) {
+        String secret = UUID.randomUUID().toString();
+        self.setOwnToken(new Token(grant.holder(), Tokens.digest(secret), grant));
+        return secret;
     }
 
     /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */

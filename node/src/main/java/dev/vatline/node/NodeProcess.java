@@ -45,6 +45,7 @@ public final class NodeProcess implements AutoCloseable {
     private final List<NettyLoop> loops = new ArrayList<>();
     private final NettyLoop control = NettyLoop.start("vatline-control");
     private final NettyLoop handshakes = NettyLoop.start("vatline-handshakes");
+    private final ServicePosts posts = new ServicePosts();
     private final Node node;
     private final Network.Port port;
     private final @Nullable WebPort web;
@@ -82,6 +83,7 @@ public final class NodeProcess implements AutoCloseable {
         node = Node.start(
                 config.name(), founding, tuning, machine, map -> opener(map, config.allowsTrusted(), culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
+        posts.serve(node, config, loops.getFirst(), tuning.kernel().caps().packetBytes());
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {
@@ -169,6 +171,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private void stopNode() {
+        posts.close();
         CountDownLatch stopped = new CountDownLatch(1);
         node.stop(stopped::countDown);
         try {
@@ -201,11 +204,12 @@ public final class NodeProcess implements AutoCloseable {
                                 "cloud.region", config.region()));
     }
 
-    private static KernelOpener opener(Topology topology, boolean allowsTrusted, Culprits culprits) {
+    private KernelOpener opener(Topology topology, boolean allowsTrusted, Culprits culprits) {
         Executor loader = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("vatline-program-loader").daemon().factory());
         VatRuntime runtime =
                 new VatRuntime(topology, null, new ProgramCache(loader, allowsTrusted), culprits, new SecureRandom());
+        runtime.postWith(posts);
         return KernelOpener.of(runtime);
     }
 }

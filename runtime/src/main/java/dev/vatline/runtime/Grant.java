@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record Grant(String holder, List<Role> roles, List<String> names, List<String> methods) {
     public static final List<String> ALL = List.of("*");
 
+    /** Starts a name or a pattern of services that may be served. No other pattern gives that right. */
+    public static final String SERVE = "serve:";
+
     /** Has no methods, and no role but to administer. A cluster's fingerprint covers a grant in this form. */
     private static final int SHORT_FORM = 1;
 
@@ -50,6 +53,10 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
         return matches(methods, method) ? null : "this token may not call " + Values.quote(method);
     }
 
+    public boolean mayServe(String service) {
+        return administer() || coversPattern(names, SERVE + service);
+    }
+
     public boolean mayLookUp(String name) {
         return matches(names, name);
     }
@@ -74,7 +81,10 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
                 .toList();
     }
 
-    private static boolean coversPattern(List<String> patterns, String pattern) {
+    private static boolean coversPattern(List<String> all, String pattern) {
+        List<String> patterns = all.stream()
+                .filter(own -> own.startsWith(SERVE) || !pattern.startsWith(SERVE))
+                .toList();
         return pattern.endsWith("*")
                 ? matches(
                         patterns.stream().filter(own -> own.endsWith("*")).toList(),

@@ -39,6 +39,11 @@ public interface Topology {
         return destinationOf(kernel) != kernel;
     }
 
+    /** Tells a cluster from the one whose backup it was restored from. */
+    default long fingerprint() {
+        return 0;
+    }
+
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {
         record Fixed(int shards, List<String> regions) implements Topology {}

@@ -11,6 +11,7 @@ import dev.vatline.runtime.program.GuardedDelivery;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Runaways;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.OutOfMemoryRetry;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class VatRuntime {
     private final VatLog log = new VatLog();
     private final Runaways runaways = new Runaways();
     private final Crowd crowd = new Crowd();
+    private ServiceProgram.Posting posting = ServiceProgram.Posting.NONE;
 
     /** With no thread of its own. */
     public VatRuntime(Topology topology, ClassLoader classPath) {
@@ -62,9 +64,19 @@ public final class VatRuntime {
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(Settings settings) {
         Programs programs = new KernelPrograms(
-                topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()), secrets::nextLong);
+                topology,
+                classPath,
+                cache,
+                Duration.ofMillis(settings.idempotencyMillis()),
+                secrets::nextLong,
+                new ServiceProgram(topology.fingerprint(), posting));
         Programs logged = crowd.around(TurnLog.around(runaways.around(programs), log));
         return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
+    }
+
+    /** Comes before any kernel is opened. */
+    public void postWith(ServiceProgram.Posting poster) {
+        posting = poster;
     }
 
     public Culprits culprits() {

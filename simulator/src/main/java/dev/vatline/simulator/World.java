@@ -18,6 +18,7 @@ import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.service.ServicePolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,6 +108,12 @@ public final class World {
         return release(program, jarOrFolder, FrontDesk.Intent.DEPLOY, options);
     }
 
+    /** The same, for a program that uses these services or other programs' vats. */
+    public ProgramInfo deploy(String program, Path jarOrFolder, List<String> reach) {
+        return administer(desk ->
+                desk.deploy(program, ProgramJars.read(jarOrFolder), FrontDesk.Intent.DEPLOY, Optional.of(reach)));
+    }
+
     /** Runs until every vat of the program has switched, with whatever is in flight. */
     public ProgramInfo upgrade(String program, Path jarOrFolder) {
         return upgrade(program, jarOrFolder, DeployOptions.NONE);
@@ -119,6 +126,13 @@ public final class World {
     /** Returns to the version that ran before. */
     public ProgramInfo rollBack(String program) {
         return administer(desk -> desk.rollBack(program, Optional.empty()));
+    }
+
+    /** Creates a service, which a client of this world can then {@linkplain Client#serve serve}. A world posts to no HTTP address. */
+    public void createService(String name, ServicePolicy policy) {
+        try (Client client = client(nodes().getFirst().host().region())) {
+            client.await(client.frontDesk().createService(name, policy.postingTo(null), Optional.empty()));
+        }
     }
 
     /** What deployed programs have logged, and the stacks of all vats' failures, oldest first. Crashes lose none of it. */

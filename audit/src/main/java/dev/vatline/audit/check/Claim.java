@@ -23,6 +23,8 @@ public enum Claim {
     KEYS("a repeated key runs once, with the first result"),
     TAKEOVER("a takeover ends the older process"),
     REDELIVERY("a published object gets unanswered calls again, in order"),
+    SERVICE_ANSWER("a service's call has one key, and an answer that the outside gave"),
+    SERVICE_ORDER("the outside first sees a lane's calls in their order"),
     TIMERS("a timer fires once, never early, and not if cancelled"),
     UNIQUE_IDS("unique ids and call ids are never repeated"),
     MONEY("every balance is what the results say"),
@@ -74,6 +76,7 @@ public enum Claim {
     SAW_RETIRING("(the run had retirements that outlasted a fault)"),
     SAW_VERSIONS("(the run had laps that spanned two versions)"),
     SAW_POST_RETRY("(the run had keyed POSTs that went unanswered)"),
+    SAW_SERVICE_REPEAT("(the run had services' calls that were attempted again)"),
     SAW_SOCKET_END("(the run had JavaScript sessions that ended midway)");
 
     private final String text;

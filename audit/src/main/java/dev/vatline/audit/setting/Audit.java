@@ -29,6 +29,7 @@ public final class Audit {
             new Rolling(),
             new Rotation(),
             new Backups(),
+            new Services(),
             new Backlog(),
             new LargeValues(),
             new Clocks());

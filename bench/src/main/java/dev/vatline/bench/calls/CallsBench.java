@@ -12,6 +12,8 @@ import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +45,15 @@ public final class CallsBench {
         ONCE,
         POST,
         KEYED_POST,
-        WEBSOCKET;
+        WEBSOCKET,
+        /** Vats, whose counters are kept by a service's Java workers. */
+        SERVICE,
+        /** Vats, whose counters are kept at a service's HTTP address. */
+        SERVICE_POST;
+
+        boolean isService() {
+            return this == SERVICE || this == SERVICE_POST;
+        }
 
         public boolean isPost() {
             return this == POST || this == KEYED_POST;
@@ -109,6 +119,14 @@ public final class CallsBench {
     }
 
     private Figures measure(LocalCluster cluster) {
+        if (settings.source.isService()) {
+            try (var outside = new OutsideCounters(settings, cluster, client);
+                    WayIn way = WayIn.open(settings, cluster, client, List.of(), List.of())) {
+                return measure(outside::lanesOf, way, outside::counts, () -> Nodes.cpuNanos(cluster));
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        }
         List<String> vats = IntStream.range(0, settings.kernelsPerNode)
                 .mapToObj(number -> "counters-" + number)
                 .toList();
@@ -121,18 +139,19 @@ public final class CallsBench {
                 ? Results.each(client, keys, key -> rackOf.apply(key).count(key))
                 : Results.each(client, counters, Counter::count);
         try (WayIn way = WayIn.open(settings, cluster, client, vats, counters)) {
-            return measure(counters, way, counts, () -> Nodes.cpuNanos(cluster));
+            return measure(_ -> counters, way, counts, () -> Nodes.cpuNanos(cluster));
         }
     }
 
-    private Figures measure(List<Counter> counters, WayIn way, Supplier<List<Long>> counts, LongSupplier cpuNanos) {
+    private Figures measure(
+            IntFunction<List<Counter>> countersOf, WayIn way, Supplier<List<Long>> counts, LongSupplier cpuNanos) {
         int count = Math.min(settings.inFlight, MOST_CALLERS);
         List<Integer> numbers = IntStream.range(0, count).boxed().toList();
         List<Caller> callers =
                 numbers.stream().map(number -> makeCaller(number, way)).toList();
-        counters.stream()
+        numbers.forEach(number -> countersOf.apply(number).stream()
                 .gather(Gatherers.windowFixed(COUNTERS_PER_TURN))
-                .forEach(some -> Results.each(client, callers, caller -> caller.meet(some)));
+                .forEach(some -> client.await(callers.get(number).meet(some), Results.PATIENCE)));
 
         progress.accept("warming up for " + settings.warmUp.toSeconds() + " s");
         long third = settings.warmUp.toNanos() / 3;
@@ -193,7 +212,7 @@ public final class CallsBench {
         int stride = Math.max(1, settings.inFlight / MOST_SAMPLES_IN_FLIGHT);
         return switch (settings.source) {
             case CLIENT, ONCE, POST, KEYED_POST, WEBSOCKET -> new ClientCaller(way, seedOf(number), stride, progress);
-            case VATS ->
+            case VATS, SERVICE, SERVICE_POST ->
                 client.await(
                         client.create(
                                 "caller-" + number,

@@ -3,6 +3,7 @@ package dev.vatline.bench.calls;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +90,9 @@ final class VatCaller extends Durable<CallerSteps> implements Caller, CallerStep
     private void call() {
         long sentNanos = measuring && sent % stride == 0 ? System.nanoTime() : 0;
         int key = CallMath.key(seed, sent++, objects);
-        Promise<Long> count = Objects.requireNonNull(counters.get(key)).increment(new byte[Counter.PAYLOAD_BYTES]);
+        Promise<Long> count = Objects.requireNonNull(counters.get(key))
+                .increment(
+                        ByteBuffer.allocate(Counter.PAYLOAD_BYTES).putInt(key).array());
         after(count).answered(count, key, sentNanos);
     }
 }

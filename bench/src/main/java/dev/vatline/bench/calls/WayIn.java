@@ -32,7 +32,7 @@ record WayIn(IntFunction<CompletableFuture<Long>> increment, Runnable closer) im
             List<Counter> counters) {
         Supplier<String> keys = newKeys(settings.seed());
         return switch (settings.source()) {
-            case VATS, CLIENT ->
+            case VATS, SERVICE, SERVICE_POST, CLIENT ->
                 new WayIn(counter -> client.future(counters.get(counter).increment(PAYLOAD)), () -> {});
             case ONCE ->
                 new WayIn(

@@ -76,10 +76,10 @@ public record Replies(
         }
     }
 
-    /** Gives a reply the outcome of a turn that ran, which is in terms of that vat's c-list. */
-    void finish(Reply reply, long vat, Packing.Known known) {
+    /** Gives a reply the outcome of a turn, which is in terms of that vat's c-list. */
+    void finish(Reply reply, long vat, Packing.Known known, boolean ran) {
         if (known.outcome() instanceof Outcome.Failure failure) {
-            fail(reply, failure.asRan());
+            fail(reply, ran ? failure.asRan() : failure);
             return;
         }
         Reply wanted = stillWanted(reply);
@@ -92,14 +92,14 @@ public record Replies(
                 noteRounds(vat, returned, wanted);
             }
             if (watcher != null) {
-                Frame watch = new Frame.Watch(name, false, watcher.past(true));
+                Frame watch = new Frame.Watch(name, false, watcher.past(ran));
                 handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
             }
         } else if (watcher != null) {
             answer(watcher, carrier -> packing.answer(vat, known, carrier));
         }
         if (wanted.place() != Names.NONE) {
-            places.decide(wanted.place(), resolution(vat, known), true);
+            places.decide(wanted.place(), resolution(vat, known), ran);
         }
     }
 

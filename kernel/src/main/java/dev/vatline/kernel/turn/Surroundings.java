@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a kernel asks the code above it, apart from running turns. */
 public interface Surroundings {
+    /**
+     * The program of a service's vat. Its turns only pass calls to the outside, so the promise that one returns can still fail
+     * as not run. No deployed program can have this name.
+     */
+    String SERVICE = "*service";
+
     /** For programs that have no versions and no directory. */
     Surroundings NONE = new Surroundings() {};
 

@@ -206,7 +206,8 @@ public final class Turns {
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
-            protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());
+            protocol.sending.answer(
+                    vat.id, call, turn.outcome(), actor.trace(), !vat.program.equals(Surroundings.SERVICE));
         }
         pacing.credit(vat, actor);
     }

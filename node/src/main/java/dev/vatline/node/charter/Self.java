@@ -30,6 +30,7 @@ public final class Self implements Topology {
     private final String name;
     private volatile Known known;
     private volatile long savedVersion;
+    private volatile @Nullable Token ownToken;
     private volatile boolean knowsTokens = true;
     private volatile boolean isAlone;
     private volatile List<Denial> denials = List.of();
@@ -92,6 +93,10 @@ public final class Self implements Topology {
 
     /** The time that this takes can tell of a digest, but not of a secret. */
     public @Nullable Token token(String digest) {
+        Token own = ownToken;
+        if (own != null && own.digest().equals(digest)) {
+            return own;
+        }
         Token token = knowsTokens ? known.tokensByDigest.get(digest) : null;
         return token == null || hasExpired(token) || isDenied(digest) ? null : token;
     }
@@ -128,6 +133,11 @@ public final class Self implements Topology {
         isAlone = alone;
     }
 
+    /** Adds a token for this process's own clients, which is in no charter. */
+    public void setOwnToken(Token token) {
+        ownToken = token;
+    }
+
     /** False while its charter is only that of its configuration, whose token may have been revoked long ago. */
     public boolean knowsTokens() {
         return knowsTokens;
@@ -162,6 +172,11 @@ public final class Self implements Topology {
     /** A node's name, also when its number is newer than this charter. */
     public String nameOf(int node) {
         return map().nameOf(node);
+    }
+
+    @Override
+    public long fingerprint() {
+        return charter().fingerprint();
     }
 
     @Override

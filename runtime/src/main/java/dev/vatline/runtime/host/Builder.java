@@ -5,6 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.NameHandle;
@@ -169,7 +170,10 @@ record Builder(
 
     /** What to wait for until this kernel has a program, or null if it has it. */
     private @Nullable Promise<Void> fetch(String program) {
-        if (!program.isEmpty() && !installed.containsKey(program) && !fetching.containsKey(program)) {
+        if (!program.isEmpty()
+                && !ServiceProgram.isNamed(program)
+                && !installed.containsKey(program)
+                && !fetching.containsKey(program)) {
             fetching.put(program, hosts.shardOf(program).subscribe(program, hosts.ownKernel()));
         }
         return fetching.get(program);

@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.DeployOptions;
@@ -31,6 +32,8 @@ interface Calls {
     interface OfShard {
         Remote find(String name, Reach reach);
 
+        Remote findLane(String name, String lane, Reach reach);
+
         /** {@code beside} is the kernel of the vat that the new one goes beside. */
         Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
 
@@ -44,6 +47,16 @@ interface Calls {
 
         /** At every shard. */
         Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
+    }
+
+    /** At the name's shard. */
+    interface OfServiceNames {
+        Promise<Void> addService(Order order);
+
+        Service findService(String name);
+
+        /** At every shard. */
+        Promise<List<String>> listServicesOfShard();
     }
 
     interface OfNeighbours {

@@ -10,6 +10,7 @@ interface Host
         extends FrontDesk,
                 Calls.OfReception,
                 Calls.OfShard,
+                Calls.OfServiceNames,
                 Calls.OfNeighbours,
                 Calls.OfRelocation,
                 Calls.OfBuilder,

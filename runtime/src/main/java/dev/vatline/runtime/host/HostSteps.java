@@ -5,6 +5,7 @@ interface HostSteps
         extends Steps.OfReception,
                 Steps.OfAuditLog,
                 Steps.OfShard,
+                Steps.OfServiceNames,
                 Steps.OfNeighbours,
                 Steps.OfRelocation,
                 Steps.OfBuilder,

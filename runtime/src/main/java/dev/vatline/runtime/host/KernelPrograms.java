@@ -6,11 +6,13 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Vouches;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
@@ -46,6 +48,7 @@ public final class KernelPrograms implements Programs, Surroundings {
     private final ProgramCache cache;
     private final Duration keyLifetime;
     private final LongSupplier secrets;
+    final ServiceProgram services;
     private final Function<TurnScope, Directory> directories = this::directory;
 
     /** A copy of the host's rows, which it has this forget when it changes one. */
@@ -61,7 +64,9 @@ public final class KernelPrograms implements Programs, Surroundings {
             @Nullable Code classPath,
             ProgramCache cache,
             Duration keyLifetime,
-            LongSupplier secrets) {
+            LongSupplier secrets,
+            ServiceProgram services) {
+        this.services = services;
         this.secrets = secrets;
 
         this.topology = topology;
@@ -80,6 +85,9 @@ public final class KernelPrograms implements Programs, Surroundings {
                             Host.class,
                             (host, method) -> host.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
                             directories);
+        }
+        if (ServiceProgram.isNamed(delivery.program())) {
+            return services.run(delivery, directories);
         }
         if (classPath != null && delivery.program().isEmpty()) {
             return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
@@ -117,6 +125,7 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public boolean isReady(Delivery vat) {
         return programOf(vat).isEmpty()
+                || ServiceProgram.isNamed(vat.program())
                 || installed.containsKey(programOf(vat))
                 || !cache.isLoading(wanted.computeIfAbsent(programOf(vat), _ -> startLoading(vat)));
     }
@@ -147,6 +156,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public Value requestToAudit(Delivery host, List<String> entry) {
         return Values.message("audit", entry, new TurnScope(host));
+    }
+
+    @Override
+    public List<Unanswered> unanswered(long nowMillis) {
+        return services.unanswered(nowMillis);
     }
 
     @Override

@@ -8,6 +8,8 @@ import dev.vatline.api.Table;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.service.Service;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
@@ -17,6 +19,9 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ShownNames;
+import dev.vatline.values.service.ServiceInfo;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +44,7 @@ record Reception(
         Hosts hosts)
         implements FrontDesk, Calls.OfReception, Steps.OfReception {
     private static final int MOST_VATS_LISTED = 1000;
+    private static final int LONGEST_LANE_CHARS = 200;
 
     private interface AuditStep<T> {
         Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
@@ -46,11 +52,70 @@ record Reception(
 
     @Override
     public Remote lookup(String name, String caller) {
+        return shardToLookUp(name).find(name, reachOf(caller));
+    }
+
+    @Override
+    public Remote service(String name, String lane, String caller) {
+        if (lane == null || lane.length() > LONGEST_LANE_CHARS) {
+            throw new Refusals.BadName("a lane's name has up to " + LONGEST_LANE_CHARS + " characters");
+        }
+        return shardToLookUp(name).findLane(name, lane, reachOf(caller));
+    }
+
+    private Host shardToLookUp(String name) {
         Refusals.checkName("vat", name);
         if (!mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
-        return hosts.shardOf(name).find(name, reachOf(caller));
+        return hosts.shardOf(name);
+    }
+
+    @Override
+    public Promise<Void> createService(String name, ServicePolicy policy, Optional<String> region) {
+        require(Role.ADMINISTER, "create services");
+        Refusals.checkName("service", name);
+        var added = hosts.shardOf(name).addService(ServiceProgram.order(name, policy, region, hosts.scope()));
+        return audited("service create", name, policy.describe(), added, HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<Void> configureService(String name, ServicePolicy policy) {
+        require(Role.ADMINISTER, "change services");
+        return audited(
+                "service set", name, policy.describe(), findService(name).configure(policy), HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<ServiceInfo> describeService(String name) {
+        require(Role.OBSERVE, "list services");
+        return findService(name).describe();
+    }
+
+    @Override
+    public Promise<List<String>> services() {
+        require(Role.OBSERVE, "list services");
+        var parts = hosts.askEveryShard(Host::listServicesOfShard);
+        return hosts.after(parts).joinNotes(parts);
+    }
+
+    @Override
+    public WorkerDesk joinService(String name) {
+        Refusals.checkName("service", name);
+        if (!Objects.requireNonNull(hosts.grant()).mayServe(name)) {
+            throw new Refusals.NotAllowed(
+                    "this token may not serve " + name + ": that needs the name " + Grant.SERVE + name);
+        }
+        return hosts.programs()
+                .services
+                .busyHere(name, hosts.scope())
+                .orElseGet(() -> findService(name))
+                .join();
+    }
+
+    private Service findService(String name) {
+        Refusals.checkName("service", name);
+        return hosts.shardOf(name).findService(name);
     }
 
     @Override

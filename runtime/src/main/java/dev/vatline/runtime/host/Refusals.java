@@ -43,6 +43,12 @@ final class Refusals {
         }
     }
 
+    static final class NoSuchService extends Refusal {
+        NoSuchService(String name) {
+            super("no service is named " + name);
+        }
+    }
+
     static final class VatExists extends Refusal {
         VatExists(String name) {
             super("a vat named " + name + " already exists");

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  */
 record Relisting(
         Table<String, Shard.Listing> vats,
+        Table<String, Boolean> services,
         Table<String, Installation> installed,
         Registry registry,
         LostKeys lostKeys,
@@ -173,6 +174,9 @@ record Relisting(
         Shard.Listing rival = vats.get(name);
         if (rival == null || hosts.topology().isAbandoned(hosts.kernelOf(rival))) {
             vats.put(name, listing);
+            if (listing.isService()) {
+                services.put(name, true);
+            }
         } else if (hosts.nameOf(rival.root()) != root) {
             String other = IntStream.iterate(2, number -> number + 1)
                     .mapToObj(number -> name + "~" + Names.show(root) + "~" + number)

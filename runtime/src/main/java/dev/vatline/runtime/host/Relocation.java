@@ -34,7 +34,7 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     /** It takes its place among the requests about the name by looking that up. */
     @Override
     public Promise<Directory.Entry> relocate(Move move, Reach reach) {
-        Promise<Remote> root = Promise.of(shard.find(move.name(), reach));
+        Promise<Remote> root = Promise.of(shard.root(move.name(), reach));
         return hosts.after(root).startMove(move, root);
     }
 

@@ -6,6 +6,8 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
+import dev.vatline.runtime.service.Service;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.directory.Order;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,14 @@ record Shard(
      */
     record Listing(
             Remote root, String program, String className, Optional<Relocation.Tie> tie, Optional<Integer> kernel) {
+        boolean isService() {
+            return ServiceProgram.isNamed(program);
+        }
+
+        Service service() {
+            return Promise.of(root).as(Service.class);
+        }
+
         Listing builtAs(Remote built) {
             return new Listing(built, program, className, tie, kernel);
         }
@@ -63,6 +73,28 @@ record Shard(
 
     @Override
     public Remote findNow(String name, Reach reach) {
+        return findLaneNow(name, "", reach);
+    }
+
+    @Override
+    public Remote findLane(String name, String lane, Reach reach) {
+        return inOrder(name, () -> findLaneNow(name, lane, reach), steps -> steps.findLaneNow(name, lane, reach));
+    }
+
+    /** A service's first object would let its holder serve it and change its address, so nobody is given that. */
+    @Override
+    public Remote findLaneNow(String name, String lane, Reach reach) {
+        Listing vat = listing(name, reach);
+        return vat.isService() ? vat.service().lane(lane) : vat.root();
+    }
+
+    /** For the shard's own use. */
+    Remote root(String name, Reach reach) {
+        return inOrder(name, () -> rootNow(name, reach), steps -> steps.rootNow(name, reach));
+    }
+
+    @Override
+    public Remote rootNow(String name, Reach reach) {
         return listing(name, reach).root();
     }
 
@@ -133,7 +165,10 @@ record Shard(
             // The listing may name a kernel that the vat has left, and relisting could put an ended vat's name back.
             return hosts.after(Relisting.REPAIR_POLL).unregisterBuilt(name, reach);
         }
-        Remote root = findNow(name, reach);
+        Remote root = rootNow(name, reach);
+        if (!reach.program().isEmpty() && listing(name, reach).isService()) {
+            throw new Refusals.NotAllowed("only an operator can end the service " + name);
+        }
         // Only a step that format 1 saved, which is in no queue, can find this.
         if (!isBuilt(root)) {
             return hosts.after(root).unregisterBuilt(name, reach);
@@ -255,7 +290,7 @@ record Shard(
         return vat == null || isBuilt(vat.root()) ? last : vat.root();
     }
 
-    private <R extends Remote> R inOrder(String name, Supplier<R> now, Function<HostSteps, R> later) {
+    <R extends Remote> R inOrder(String name, Supplier<R> now, Function<HostSteps, R> later) {
         Remote ahead = ahead(name);
         return ahead == null ? now.get() : enqueue(name, ahead, later);
     }

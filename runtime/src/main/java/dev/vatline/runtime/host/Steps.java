@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -37,6 +38,10 @@ interface Steps {
     interface OfShard {
         Remote findNow(String name, Reach reach);
 
+        Remote findLaneNow(String name, String lane, Reach reach);
+
+        Remote rootNow(String name, Reach reach);
+
         Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
 
         Remote registered(String name, Promise<Remote> built);
@@ -52,6 +57,12 @@ interface Steps {
         void leftQueue(String name);
 
         Promise<List<Directory.Entry>> goOnListing(ShardListing listing);
+    }
+
+    interface OfServiceNames {
+        Promise<Void> serviceAdded(String name, Promise<Remote> root);
+
+        Service findServiceNow(String name);
     }
 
     interface OfNeighbours {

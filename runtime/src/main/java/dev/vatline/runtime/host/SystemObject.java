@@ -44,6 +44,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private final Table<KeyedCalls.Key, Boolean> failuresShown = table();
     private final Table<String, AdoptedClasses> adopters = table();
     private final Table<String, Set<String>> judgedJars = table();
+    private final Table<String, Boolean> services = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -82,9 +83,10 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 new KeyedCalls(keyedCalls, failuresShown, lost, references, hosts),
                 new SessionNames(sessions, sessionClaims, sessionsByHolder, sessionsCountedSince, lost, hosts),
                 new Neighbours(shard),
+                new ServiceNames(services, shard),
                 new Relocation(shard, hosts),
                 new Releases(registry, loading, adopting, hosts),
-                new Relisting(vats, installed, registry, lost, hosts),
+                new Relisting(vats, services, installed, registry, lost, hosts),
                 audit,
                 references,
                 unused,

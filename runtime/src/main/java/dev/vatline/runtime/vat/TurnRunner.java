@@ -40,6 +40,11 @@ public final class TurnRunner {
     /** Marks a host's class, which leaves its methods and steps to its parts. No program can see this. */
     public interface InParts {}
 
+    /** An object of the runtime's own that takes any call, unread. It has no steps, and its fields never change. */
+    public interface Forwarder {
+        Outcome forward(Value message, TurnScope scope);
+    }
+
     /** How far the turn got. */
     public enum Progress {
         /** This version cannot read the object, its row or its saved step. Another might. */
@@ -120,6 +125,11 @@ public final class TurnRunner {
 
     private Turn deliver(LiveObject object, Value state, @Nullable Function<RemoteMethod, Object> parts) {
         scope.begin(object);
+        if (object.isBorn() && object.instance() instanceof Forwarder forwarder) {
+            progress = Progress.CALL_UNREADABLE;
+            Outcome forwarded = forwarder.forward(delivery.message(), scope);
+            return new Turn(scope.finish(), forwarded);
+        }
         RemoteType.Call call =
                 delivery.isContinuation() ? readSaved(delivery.message(), () -> read(object)) : read(object);
         code.checkBudget();

@@ -4,6 +4,9 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
+import dev.vatline.values.service.ServiceInfo;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +43,21 @@ public interface FrontDesk extends Remote {
     Remote lookup(String name, String caller);
 
     Remote create(Order order, boolean mayExist, String caller);
+
+    Remote service(String name, String lane, String caller);
+
+    /** A service is a vat, so it is moved and ended as any other is. */
+    Promise<Void> createService(String name, ServicePolicy policy, Optional<String> region);
+
+    /** The policy also holds for the calls that wait. */
+    Promise<Void> configureService(String name, ServicePolicy policy);
+
+    Promise<ServiceInfo> describeService(String name);
+
+    /** Their names. */
+    Promise<List<String>> services();
+
+    WorkerDesk joinService(String name);
 
     Promise<List<Directory.Entry>> list(String prefix, String after, int limit, String caller);
 

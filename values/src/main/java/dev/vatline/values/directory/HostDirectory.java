@@ -36,6 +36,11 @@ public final class HostDirectory implements Directory {
     }
 
     @Override
+    public <T extends Remote> T service(String name, Class<T> type, String lane) {
+        return Promise.of(desk.service(name, lane, ownProgram)).as(type);
+    }
+
+    @Override
     public <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint) {
         return create(name, type, blueprint, false);
     }

@@ -4,16 +4,22 @@ import dev.vatline.api.Promise;
 import org.iban4j.Iban;
 import org.joda.money.Money;
 
-/** Keeps accounts, and pays between them. A large payment stays pending until it is approved. */
+/** Keeps accounts, and pays between them. A large payment, or one that could not be screened, stays pending until it is approved. */
 public interface Hub extends Postings {
     /** Where a payment is. */
     enum Status {
+        SCREENING,
         PENDING,
-        SETTLED
+        SETTLED,
+        REJECTED
     }
 
-    /** An order that was accepted. Its amount has left the payer's account. */
-    record Payment(String reference, Iban from, Iban to, Money amount, Status status) {}
+    /** An order that was accepted. Its amount has left the payer's account, and returns if it is rejected. */
+    record Payment(String reference, Iban from, Iban to, Money amount, Status status) {
+        Payment with(Status next) {
+            return new Payment(reference, from, to, amount, next);
+        }
+    }
 
     Promise<Money> deposit(Iban account, Money amount);
 

@@ -9,6 +9,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Optional;
 import org.iban4j.Iban;
 import org.joda.money.CurrencyUnit;
 import org.joda.money.Money;
@@ -16,18 +17,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A hub whose accounts are all in euros. */
-public final class PaymentHub extends Durable<Void> implements Hub {
+public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps {
     private static final Logger LOG = LoggerFactory.getLogger(PaymentHub.class);
     private static final Money NOTHING = Money.zero(CurrencyUnit.EUR);
     private static final Money LARGE = Money.parse("EUR 10000");
 
     private final String secret;
+    private final Optional<String> screener;
     private final Table<Iban, Money> balances = table();
     private final Table<String, Payment> payments = table();
     private final Table<Long, Feed.Slot<Posting>> postings = table();
 
-    /** @param secret what payers sign their orders with */
-    public PaymentHub(String secret) {
+    /**
+     * @param secret what payers sign their orders with
+     * @param screener the service that screens each payment, if any does
+     */
+    public PaymentHub(String secret, Optional<String> screener) {
+        this.screener = screener;
         this.secret = secret;
     }
 
@@ -56,6 +62,31 @@ public final class PaymentHub extends Durable<Void> implements Hub {
         post(payment.from(), payment.amount().negated());
         payments.put(payment.reference(), payment);
         LOG.info("accepted {} for {}", payment.reference(), payment.amount());
+        return screener.isPresent() ? screen(payment, screener.get()) : cleared(payment);
+    }
+
+    /** Each payer has a lane, so its payments are screened in order and hold up no other's. */
+    private Promise<Payment> screen(Payment payment, String service) {
+        payments.put(payment.reference(), payment.with(Status.SCREENING));
+        String payer = payment.from().toString();
+        String payee = payment.to().toString();
+        Screening screening = directory().service(service, Screening.class, payer);
+        Promise<Boolean> isClear = screening.clear(payer, payee);
+        return after(isClear).screened(payment, isClear);
+    }
+
+    @Override
+    public Promise<Payment> screened(Payment payment, Promise<Boolean> isClear) {
+        if (isClear.succeeded() && !isClear.get()) {
+            post(payment.from(), payment.amount());
+            payments.put(payment.reference(), payment.with(Status.REJECTED));
+            return Promise.of(payment.with(Status.REJECTED));
+        }
+        payments.put(payment.reference(), payment);
+        return isClear.succeeded() ? cleared(payment) : Promise.of(payment);
+    }
+
+    private Promise<Payment> cleared(Payment payment) {
         return payment.amount().isLessThan(LARGE) ? approve(payment.reference()) : Promise.of(payment);
     }
 

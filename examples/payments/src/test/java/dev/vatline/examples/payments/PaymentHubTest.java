@@ -7,13 +7,17 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.client.Worker;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.World;
+import dev.vatline.values.service.ServicePolicy;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.iban4j.Iban;
@@ -106,6 +110,27 @@ class PaymentHubTest {
         assertThat(client.await(hub.postings(first)))
                 .extracting(entry -> entry.position().number())
                 .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void aScreenedPaymentWaitsForAWorkerAndIsRefundedIfItIsBlocked() {
+        world.createService("screening", ServicePolicy.DEFAULT);
+        world.deploy("payments", CLASSES, List.of("screening"));
+        hub = client.create(
+                "screened",
+                Hub.class,
+                Blueprint.of(PaymentHub.class, "secret", "screening").fromProgram("payments"));
+        hub.deposit(ANN, Money.parse("EUR 10"));
+        Promise<Hub.Payment> first = pay(0);
+        assertThatThrownBy(() -> client.await(hub.approve("p0"))).hasMessageContaining("no payment p0 is pending");
+
+        Set<String> blocked = new HashSet<>();
+        Worker worker = client.serve("screening", Screening.class, (_, payee) -> Promise.of(!blocked.contains(payee)));
+        assertThat(client.await(first).status()).isEqualTo(Hub.Status.SETTLED);
+        blocked.add(BOB.toString());
+        assertThat(client.await(pay(1)).status()).isEqualTo(Hub.Status.REJECTED);
+        assertThat(client.await(hub.balance(ANN))).isEqualTo(Money.parse("EUR 8.75"));
+        world.await(worker.stop());
     }
 
     private Promise<Hub.Payment> pay(int number) {

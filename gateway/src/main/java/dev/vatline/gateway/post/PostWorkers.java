@@ -1,0 +1,80 @@
+package dev.vatline.gateway.post;
+
+import dev.vatline.client.ClientOptions;
+import dev.vatline.client.Relay;
+import dev.vatline.client.Worker;
+import dev.vatline.node.ServicePosts;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.netty.NettyLoop;
+import java.net.http.HttpClient;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's own workers: an ordinary client for each of its services that has had calls to post lately, all on one loop. */
+public final class PostWorkers implements ServicePosts.Workers {
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Key(String service, int kernel) {}
+
+    private record Running(Relay relay, Worker worker, Loop.Timer idleness) {}
+
+    private final NettyLoop loop = NettyLoop.start("vatline-posts");
+    private final Map<Key, Running> workers = new HashMap<>();
+    private ServicePosts.@Nullable Site site;
+    private @Nullable HttpClient http;
+
+    @Override
+    public void start(ServicePosts.Site node) {
+        site = node;
+    }
+
+    @Override
+    public void ensure(String service, int kernel) {
+        Key key = new Key(service, kernel);
+        loop.execute(() -> {
+            Running running = workers.computeIfAbsent(key, this::startWorker);
+            running.idleness.cancel();
+            workers.put(
+                    key,
+                    new Running(running.relay, running.worker, loop.schedule(IDLE_NANOS, () -> stop(key, running))));
+        });
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> Optional.ofNullable(http).ifPresent(HttpClient::shutdownNow));
+        loop.close();
+    }
+
+    private Running startWorker(Key key) {
+        ServicePosts.Site node = Objects.requireNonNull(site);
+        http = http == null ? HttpPoster.newClient() : http;
+        var options = ClientOptions.of(List.of(node.address().get()), null, node.token())
+                .onKernel(key.kernel);
+        Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes());
+        Worker worker = relay.serve(
+                key.service, new HttpPoster(http, node.credentials(), relay.scope(), "service " + key.service));
+        var _ = worker.ended().whenComplete((_, _) -> {
+            forget(key, relay);
+            relay.close();
+        });
+        return new Running(relay, worker, () -> {});
+    }
+
+    /** A worker whose kernel has another leader by now can report nothing, and would never end. */
+    private void stop(Key key, Running running) {
+        forget(key, running.relay);
+        var _ = running.worker.stop();
+        loop.schedule(6 * IDLE_NANOS, running.relay::close);
+    }
+
+    private void forget(Key key, Relay relay) {
+        workers.computeIfPresent(key, (_, running) -> running.relay.equals(relay) ? null : running);
+    }
+}

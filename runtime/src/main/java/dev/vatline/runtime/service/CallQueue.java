@@ -1,0 +1,360 @@
+package dev.vatline.runtime.service;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.service.ServiceInfo;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.service.WorkerDesk.Batch;
+import dev.vatline.values.service.WorkerDesk.Job;
+import dev.vatline.values.service.WorkerDesk.Report;
+import dev.vatline.wire.Outcome;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service's calls, until each has its answer. The {@link Head} of each lane is in one of three tables, by its call's number:
+ * ready, running or resting. The first final report answers it, whichever worker sends that.
+ */
+final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps {
+    private static final long TICK_MILLIS = 250;
+    /** Silence is counted in ticks, so that a failover or a backlog here is not taken for a worker's death. */
+    private static final int TICKS_OF_SILENCE = 6;
+
+    private static final int PAGE_ROWS = 1000;
+
+    record Place(String lane, long number) {}
+
+    /** @param cluster that accepted it. If this one was restored from that, the call may have run there since. */
+    record Call(Resolver<Object> answer, long sinceMillis, long weight, long cluster) {}
+
+    private final Table<Place, Call> calls = table();
+    /** Apart from the calls, so that only a hand-out reads a large one. */
+    private final Table<Long, Job> messages = table();
+
+    private final Table<Long, Head> ready = table();
+    private final Table<Long, Head> running = table();
+    private final Table<Long, Head> resting = table();
+    private final Map<Long, Integer> silentTicks = new TreeMap<>();
+    private ServicePolicy policy;
+    private long lastNumber;
+    private long waitingCalls;
+    private long waitingBytes;
+    private int runningCalls;
+    private boolean isTicking;
+    /** What idle workers wait for. */
+    private @Nullable Deferred<Void> work;
+
+    CallQueue(ServicePolicy policy) {
+        this.policy = policy;
+    }
+
+    @Override
+    public Remote lane(String lane) {
+        return new Lane(this, lane);
+    }
+
+    @Override
+    public WorkerDesk join() {
+        return new Desk(this);
+    }
+
+    @Override
+    public Promise<Void> configure(ServicePolicy next) {
+        policy = next;
+        wakeWorkers();
+        return Promise.done();
+    }
+
+    @Override
+    public Promise<ServiceInfo> describe() {
+        Optional<Head> oldest = Stream.of(ready, running, resting)
+                .flatMap(heads -> first(heads, 1).stream())
+                .min(Comparator.comparing(Table.Row::key))
+                .map(Table.Row::value);
+        boolean lacksWorkers = runningCalls == 0 && !first(ready, 1).isEmpty();
+        return Promise.of(new ServiceInfo(
+                vatName(),
+                policy,
+                waitingCalls,
+                runningCalls,
+                oldest.map(head -> millis() - head.sinceMillis()).orElse(0L),
+                lacksWorkers
+                        ? "no worker takes its calls"
+                        : oldest.map(Head::trouble).orElse("")));
+    }
+
+    @Override
+    public void accept(String lane, Packed message, Resolver<Object> answer) {
+        if (waitingBytes >= policy.backlogBytes()) {
+            answer.reject(notRun("ServiceFull", "its backlog has reached " + policy.backlogBytes() + " bytes"));
+            return;
+        }
+        Call call = new Call(answer, millis(), weigh(message), ServiceProgram.cluster());
+        lastNumber++;
+        if (firstOf(lane).isEmpty()) {
+            makeReady(lastNumber, Head.of(lane, call.sinceMillis));
+        }
+        calls.put(new Place(lane, lastNumber), call);
+        messages.put(lastNumber, new Job(lastNumber, globalId(), message));
+        waitingCalls++;
+        waitingBytes += call.weight;
+        if (!isTicking) {
+            tick();
+        }
+    }
+
+    @Override
+    public Promise<Batch> exchange(long worker, List<Report> reports, int room, boolean posts) {
+        reports.forEach(report -> take(worker, report));
+        if (posts != policy.endpoint().isPresent()) {
+            wakeIfWork();
+            return Promise.failed(
+                    notRun("NotAllowed", "the service's calls go to " + (posts ? "Java workers" : "an HTTP address")));
+        }
+        List<Job> jobs = handOut(worker, Math.min(room, policy.concurrency() - runningCalls));
+        if (runningCalls > 0) {
+            silentTicks.put(worker, 0);
+        }
+        if (hasWork()) {
+            wakeWorkers();
+            return Promise.of(new Batch(policy, jobs, Optional.empty()));
+        }
+        return Promise.of(new Batch(policy, jobs, Optional.of(promiseOfWork())));
+    }
+
+    private Promise<Void> promiseOfWork() {
+        Deferred<Void> awaited = work == null ? newPromise() : work;
+        // An operator may have broken the earlier one, or abandoned the kernel where it was made.
+        work = awaited.promise().isSettled() ? newPromise() : awaited;
+        return work.promise();
+    }
+
+    @Override
+    public void retry(long number) {
+        Head head = resting.get(number);
+        if (head != null) {
+            resting.remove(number);
+            makeReady(number, head);
+        }
+    }
+
+    @Override
+    public void tick() {
+        silentTicks.replaceAll((_, ticks) -> ticks + 1);
+        if (silentTicks.values().removeIf(ticks -> ticks >= TICKS_OF_SILENCE)) {
+            takeBackFromTheSilent();
+        }
+        if (policy.giveUpAfter().isPresent()) {
+            List.of(ready, resting).forEach(this::giveUpOverdue);
+        }
+        wakeIfWork();
+        ServiceProgram.publish(describe().get());
+        isTicking = waitingCalls > 0;
+        if (isTicking) {
+            at(Instant.ofEpochMilli(millis() + TICK_MILLIS)).tick();
+        } else {
+            silentTicks.clear();
+        }
+    }
+
+    private List<Job> handOut(long worker, int most) {
+        List<Job> jobs = new ArrayList<>();
+        long weight = 0;
+        for (Table.Row<Long, Head> row : first(ready, most)) {
+            if (weight >= WorkerDesk.BATCH_BYTES) {
+                break;
+            }
+            ready.remove(row.key());
+            if (isOverdue(row.value())) {
+                giveUp(row.key(), row.value());
+                weight += WorkerDesk.weigh(0, 0);
+                continue;
+            }
+
+            running.put(row.key(), row.value().givenTo(worker));
+            runningCalls++;
+            jobs.add(Objects.requireNonNull(messages.get(row.key())));
+            weight += weigh(jobs.getLast().message());
+        }
+        // A call's promises may have settled to much more since it was accepted.
+        ServiceProgram.scope().delivery().noteHandOut();
+        return jobs;
+    }
+
+    private void take(long worker, Report report) {
+        long number = report.number();
+        Head held = running.get(number);
+        if (!report.isFinal()) {
+            if (held != null && held.worker() == worker) {
+                Failure failure = Objects.requireNonNull(report.failure());
+                endAttempt(
+                        number,
+                        held.failed(
+                                failure.certainty() != Failure.Certainty.NOT_RUN,
+                                failure.type() + ": " + failure.message()),
+                        policy.delayMillisAfter(held.attempts()));
+            }
+            return;
+        }
+        Table<Long, Head> heads = held != null ? running : ready.containsKey(number) ? ready : resting;
+        Head head = held != null ? held : heads.get(number);
+        if (head != null) {
+            heads.remove(number);
+            runningCalls -= held == null ? 0 : 1;
+            answer(number, head, outcomeOf(report));
+        }
+    }
+
+    private void takeBackFromTheSilent() {
+        Table.Page<Long, Head> page = new Table.Page<>(List.of(), running.all(), true);
+        while (page.hasMore()) {
+            page = running.read(page.rest(), PAGE_ROWS);
+            page.rows().stream()
+                    .filter(row -> !silentTicks.containsKey(row.value().worker()))
+                    .forEach(row -> endAttempt(row.key(), row.value().failed(true, "its worker's silence"), 0));
+        }
+    }
+
+    private void endAttempt(long number, Head failed, long delayMillis) {
+        running.remove(number);
+        runningCalls--;
+        if (failed.attempts() >= policy.attempts().orElse(Integer.MAX_VALUE) || isOverdue(failed)) {
+            giveUp(number, failed);
+        } else {
+            resting.put(number, failed);
+            at(Instant.ofEpochMilli(millis() + delayMillis)).retry(number);
+        }
+    }
+
+    /** Each call that goes may make the next of its lane ready, so they are read one by one. */
+    private void giveUpOverdue(Table<Long, Head> heads) {
+        for (int count = 0; count < PAGE_ROWS; count++) {
+            List<Table.Row<Long, Head>> oldest = first(heads, 1);
+            if (oldest.isEmpty() || !isOverdue(oldest.getFirst().value())) {
+                return;
+            }
+            heads.remove(oldest.getFirst().key());
+            giveUp(oldest.getFirst().key(), oldest.getFirst().value());
+        }
+    }
+
+    private boolean isOverdue(Head head) {
+        return policy.giveUpAfter()
+                .filter(limit -> millis() - head.sinceMillis() >= limit.toMillis())
+                .isPresent();
+    }
+
+    private void giveUp(long number, Head head) {
+        answer(
+                number,
+                head,
+                Outcomes.rejection(
+                        notRun(
+                                "ServiceGaveUp",
+                                head.attempts() == 0 ? "no worker took the call in time" : head.trouble()),
+                        ""));
+    }
+
+    /** The head must have left its table. */
+    private void answer(long number, Head head, Outcome outcome) {
+        Place place = new Place(head.lane(), number);
+        Call call = Objects.requireNonNull(calls.get(place));
+        calls.remove(place);
+        messages.remove(number);
+        waitingCalls--;
+        boolean mayHaveRun = head.mayHaveRun() || call.cluster != ServiceProgram.cluster();
+        waitingBytes -= call.weight;
+        ServiceProgram.scope()
+                .resolve(
+                        Objects.requireNonNull(References.handleOf(call.answer)),
+                        mayHaveRun
+                                        && outcome instanceof Outcome.Failure failure
+                                        && failure.certainty() == Outcome.Certainty.NOT_RUN
+                                ? failure.asUnknown()
+                                : outcome);
+        firstOf(head.lane())
+                .forEach(next -> makeReady(next.key().number, Head.of(head.lane(), next.value().sinceMillis)));
+    }
+
+    private void makeReady(long number, Head head) {
+        ready.put(number, head);
+        if (runningCalls < policy.concurrency()) {
+            wakeWorkers();
+        }
+    }
+
+    private boolean hasWork() {
+        return runningCalls < policy.concurrency() && !first(ready, 1).isEmpty();
+    }
+
+    private void wakeIfWork() {
+        if (work != null && hasWork()) {
+            wakeWorkers();
+        }
+    }
+
+    private void wakeWorkers() {
+        if (work != null) {
+            work.resolver().forward(Promise.done());
+            work = null;
+        }
+    }
+
+    /** Only giving up depends on the time being right. Otherwise a turn need not wait to have it confirmed. */
+    private long millis() {
+        return policy.giveUpAfter().isPresent()
+                ? now().toEpochMilli()
+                : ServiceProgram.scope().delivery().timeMillis();
+    }
+
+    private List<Table.Row<Place, Call>> firstOf(String lane) {
+        return calls.read(calls.range(new Place(lane, 0), new Place(lane, Long.MAX_VALUE)), 1)
+                .rows();
+    }
+
+    private static List<Table.Row<Long, Head>> first(Table<Long, Head> heads, int most) {
+        return most < 1 ? List.of() : heads.read(heads.all(), most).rows();
+    }
+
+    private static long weigh(Packed message) {
+        TurnScope scope = ServiceProgram.scope();
+        return WorkerDesk.weigh(
+                Lane.bytesOf(message.unpack(scope), scope), message.references().size());
+    }
+
+    private static Outcome outcomeOf(Report report) {
+        TurnScope scope = ServiceProgram.scope();
+        if (report.value() != null) {
+            return new Outcome.Data(report.value().unpack(scope));
+        } else if (report.object() == null) {
+            return Outcomes.rejection(Objects.requireNonNull(report.failure()), "");
+        }
+        // An object whose reference broke on the way comes as a failed promise.
+        return Promise.of(report.object())
+                .failure()
+                .<Outcome>map(broken -> Outcomes.threw(broken, ""))
+                .orElseGet(() -> Outcomes.of(report.object(), scope));
+    }
+
+    private static Failure notRun(String type, String why) {
+        return new Failure(Failure.Certainty.NOT_RUN, type, why, "service " + vatName());
+    }
+}

@@ -1,0 +1,8 @@
+package dev.vatline.runtime.service;
+
+/** The steps of a {@link CallQueue}. */
+interface QueueSteps {
+    void tick();
+
+    void retry(long number);
+}

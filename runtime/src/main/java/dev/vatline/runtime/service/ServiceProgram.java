@@ -1,0 +1,134 @@
+package dev.vatline.runtime.service;
+
+import dev.vatline.api.Directory;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Surroundings;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Unanswered;
+import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
+import dev.vatline.values.directory.Order;
+import dev.vatline.values.service.ServiceInfo;
+import dev.vatline.values.service.ServicePolicy;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs the services' vats of one open kernel. Each says how it is doing at every tick, for as long as it has calls. So nothing
+ * needs to list them, also after a failover or a move.
+ */
+public final class ServiceProgram {
+    /** Hears, on a kernel's loop and again and again, of a service that has calls for its HTTP address. */
+    public interface Posting {
+        Posting NONE = (_, _) -> {};
+
+        void isNeeded(String service, int kernel);
+    }
+
+    /** A service that has not ticked for this long has moved or ended. */
+    private static final long FRESH_MILLIS = 3000;
+
+    private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
+    private static final Map<String, Class<?>> CLASSES = Stream.of(CallQueue.class, Lane.class, Desk.class)
+            .collect(Collectors.toMap(Class::getSimpleName, type -> type));
+    private static final Code CODE = new Code() {
+        @Override
+        public Class<?> durableClass(String savedName) {
+            return Objects.requireNonNull(CLASSES.get(savedName));
+        }
+
+        @Override
+        public String savedName(ObjectType type) {
+            return type.type().getSimpleName();
+        }
+    };
+
+    private record Running(ServiceProgram program, TurnScope scope) {}
+
+    private record Heard(ServiceInfo info, long root, long atMillis) {}
+
+    private final long cluster;
+    private final Posting posting;
+    private final Map<String, Heard> busy = new TreeMap<>();
+
+    public ServiceProgram(long cluster, Posting posting) {
+        this.cluster = cluster;
+        this.posting = posting;
+    }
+
+    public static Order order(String name, ServicePolicy policy, Optional<String> region, Scope scope) {
+        Packed construction = Packed.of(Values.construction(Order.CONSTRUCTOR, List.of(policy), scope), scope);
+        return new Order(
+                name,
+                Surroundings.SERVICE,
+                CallQueue.class.getSimpleName(),
+                Optional.empty(),
+                construction,
+                region,
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    public static boolean isNamed(String program) {
+        return program.equals(Surroundings.SERVICE);
+    }
+
+    public Turn run(Delivery delivery, Function<TurnScope, Directory> directories) {
+        TurnScope scope = new TurnScope(delivery);
+        return ScopedValue.where(RUNNING, new Running(this, scope))
+                .call(() -> new TurnRunner(scope, CODE).run(directories));
+    }
+
+    public List<Unanswered> unanswered(long nowMillis) {
+        busy.values().removeIf(heard -> nowMillis - heard.atMillis > FRESH_MILLIS);
+        return busy.values().stream()
+                .map(Heard::info)
+                .map(it -> new Unanswered(it.name(), true, it.waiting(), it.oldestMillis(), it.trouble()))
+                .toList();
+    }
+
+    /** For a host: a service in its own kernel that has calls. Finding it so needs no other kernel, which may be out of reach. */
+    public Optional<Service> busyHere(String name, TurnScope host) {
+        Heard heard = busy.get(name);
+        boolean isHere = heard != null
+                && host.delivery().residents(heard.root, 1).stream()
+                        .anyMatch(vat -> vat instanceof Delivery.Resident.Named named && named.root() == heard.root);
+        return Optional.ofNullable(heard)
+                .filter(_ -> isHere)
+                .map(it -> References.proxy(host.handle(it.root), Service.class));
+    }
+
+    static TurnScope scope() {
+        return RUNNING.get().scope;
+    }
+
+    static long cluster() {
+        return RUNNING.get().program.cluster;
+    }
+
+    static void publish(ServiceInfo info) {
+        ServiceProgram program = RUNNING.get().program;
+        Delivery delivery = scope().delivery();
+        if (info.waiting() == 0) {
+            program.busy.remove(info.name());
+            return;
+        }
+        program.busy.put(info.name(), new Heard(info, delivery.object(), delivery.timeMillis()));
+        if (info.policy().endpoint().isPresent()) {
+            program.posting.isNeeded(info.name(), Names.maker(delivery.fresh(Names.Kind.RECORD)));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.vatline.values.service;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Packed;
+import dev.vatline.wire.Outcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What one worker can ask of a service. While it has calls it must keep asking, or they go to another. */
+public interface WorkerDesk extends Remote {
+    /** Of a call or an answer, with the settled promises in it. */
+    int MOST_BYTES = 4 << 20;
+    /** In a call or an answer. */
+    int MOST_REFERENCES = 1000;
+    /** Jobs or reports are added to a message until they weigh this much. */
+    int BATCH_BYTES = 1 << 20;
+
+    /** A call to attempt. Its {@code id} is the idempotency key. */
+    record Job(long number, UUID id, Packed message) {}
+
+    /**
+     * Jobs, and how to attempt them.
+     *
+     * @param work present if no more can be taken now. It settles once some may be.
+     */
+    record Batch(ServicePolicy policy, List<Job> jobs, Optional<Promise<Void>> work) {}
+
+    /**
+     * How an attempt ended: with exactly one of a value, an object or a failure.
+     *
+     * @param isFinal false for a failure that another attempt may not meet
+     */
+    record Report(
+            long number,
+            @Nullable Packed value,
+            @Nullable Remote object,
+            @Nullable Failure failure,
+            boolean isFinal) {
+        public static Report failed(long number, Outcome.Failure failure, boolean isFinal) {
+            return new Report(number, null, null, Outcomes.toFailure(failure), isFinal);
+        }
+    }
+
+    /** What a call or an answer of this size counts as, in a batch or a backlog. */
+    static long weigh(long bytes, int references) {
+        return bytes + 256L * (1 + references);
+    }
+
+    /**
+     * Reports attempts, and takes up to {@code room} more.
+     *
+     * @param posts whether the worker is a node, which serves only a service that has an endpoint
+     */
+    Promise<Batch> exchange(List<Report> reports, int room, boolean posts);
+}

@@ -1,0 +1,2 @@
+/** Services as operators and workers see them. The vat that keeps their calls is in the runtime. */
+package dev.vatline.values.service;
