@@ -132,3 +132,6 @@ A wrong guess: that three replicas were safe because a suspended leader is repla
 So the first version also asked while a follower was silent, a leader was new, or its own clock was ahead, and healthy replicas paid nothing. It is in the history as "Have a peer confirm the time for turns that use it".
 But a follower can be lost in the very second of the suspension, before its silence shows, and 2 of 150 random runs still found a stale time. The other follower could refuse the stale batch, but that is in the leader's log by then,
 and commits when it is elected again. **Now every such turn asks**, which also needs less code.
+
+**Cost.** A held turn is stored in its object's stall meanwhile. In a simulated peak, where each vat's load is driven by a timer, row writes for a call rose from 6.7 to 12.4. A node asks its nearest peer first, so a question is two packets.
+Where a region has one node, such a vat waits for another region, and stops while its region is cut off.
