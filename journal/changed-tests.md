@@ -560,3 +560,8 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 |---|---|---|
 | `RemovedNodeTest.norDoesOneThatStartsLater`, expected to fail | It asked that a new client send a removed node nothing, but no client can know its name. | What the client sends must be refused by other nodes. |
 | `RevocationTest.aNodeThatStaysCutOffStopsTakingIt`, expected to fail | It asked that the hello be refused, but an operator needs `status` and `override` on just that node. | A session and any other request must be refused, after 70 seconds and not five minutes. |
+## Cuts that are now gone round
+
+These tests hold a packet up by cutting only some routes, which a [diversion](diversions.md) now ends. They turn diversions off, and assert what they did: `RunAheadTest`, `StalledLinkTest`,
+`MovesTest`, `PreviewedTwiceTest`, `RevocationTest`, `FunnelsTest`, `WrongFolderTest`, those on a `SavedCluster`, and parts of `OverrideTest` and `ProgramsAcrossMovesTest`.
+`bench fault uplink` and `pair` proved their cut by getting no answer across it. They now prove that no answer comes directly.

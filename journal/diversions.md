@@ -1,4 +1,4 @@
-# Going round a cut between two regions
+# Going round a cut
 
 **Problem.** With two regions cut from each other, 70 to 78% of three-party calls waited for the heal, under either placement, though the third region reached both.
 
@@ -26,6 +26,36 @@ In the simulator: nine nodes, 12 vats, 200 calls a second, in which one vat call
 | Either of those | Between the other two | `spread` | None | None |
 
 When two regions are cut, the slowest call takes 1.5 s under `region` and 1.7 s under `spread`. After that the slowest takes 326 ms under `region`, against 165 with no cut.
+
+## Any cut, and few dials
+
+Only the third region was tried, so a node that reached only its own held chains for 77 s, and two neighbours that lost each other held them until the heal. And each
+unanswered echo dialled one more node, whose own dial of the dead one started another search: 573 dials a node when 1,002 restarted within 30 s.
+
+| Which nodes to try | |
+|---|---|
+| Two fixed ones in each region | Not built. In a cut between two regions of 200 nodes they would carry everything, and a region's way round would end with them. |
+| Hand over the lead of a node that is cut | Not built. Neither of two neighbours knows which is at fault, and it is no help with one replica. |
+| **One in each end's region and one in a third, among the open connections** | Chosen. At most two nodes of a region are dialled. Connections stayed at 28 a node, so idle ones are still not closed. |
+
+What else it took, each found by a run:
+
+- A search starts only for what a call may wait for. With the clocks' routine questions counted too, the restart made 36 dials a node, against 23.
+- A new leader is announced through diversions too. Without that, one call took 4.1 s when the lead went back to the node that was cut.
+- A follower that releases a packet now awaits a sign of life from its neighbour. It used to notice a cut after 7 s, or in one direction after 14 to 25 s.
+
+A log takes no diversion within a region, since it commits with its third replica.
+
+| Cut, on nine nodes | Slowest simulated call of nine seeds, `region` / `spread` | `bench fault` at scale 0.2, worst over floor |
+|---|---|---|
+| One reaches only its own region | 1.1 / 2.0 s | 1.4 / 2.2 s |
+| Two neighbours lose each other | 1.1 / 2.3 s | 1.2 / 2.4 s |
+| The same, in one direction | 1.5 / 2.4 s | |
+
+The real runs are single ones, on four crowded cores.
+
+When the region of the map's leader is cut off for 30 s, an idle node makes 15 dials on average, against 500. Over half repeat an attempt that got no answer, and so cost no handshake.
+Trying less often would find the heal later.
 
 ## Cuts that come close together
 

@@ -113,7 +113,7 @@ public final class Inspector implements AutoCloseable {
 
     /** Whether one node gets an answer from another now, over their own connection. A no takes two seconds. */
     public boolean reaches(int from, int to) {
-        return ask(new AdminRequest.Sound(from, to)) instanceof AdminReply.RoundTrip;
+        return ask(new AdminRequest.Sound(from, to)) instanceof AdminReply.RoundTrip trip && !trip.isDiverted();
     }
 
     /** What the nodes still have of a trace, in the order of their starts. */

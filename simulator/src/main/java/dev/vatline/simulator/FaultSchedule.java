@@ -307,6 +307,16 @@ public final class FaultSchedule {
             default -> List.copyOf(rest.subList(0, rest.size() / 2));
         };
         rest.removeAll(Set.copyOf(side));
+        // A cut of only some routes leaves ways round it.
+        switch (random.nextInt(6)) {
+            case 0 -> rest.removeIf(host -> host.region().equals(region));
+            case 1 ->
+                rest.retainAll(rest.stream()
+                        .filter(host -> host.region().equals(region))
+                        .limit(1)
+                        .toList());
+            default -> {}
+        }
         if (random.nextBoolean()) {
             cut("the route from " + side + " " + word + " the rest", cutter.apply(side, rest), LONGEST);
         } else {

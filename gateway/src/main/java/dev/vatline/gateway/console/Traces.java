@@ -142,7 +142,7 @@ final class Traces {
                 .forEach(leg -> soundings.put(leg, ask(new AdminRequest.Sound(leg.from(), leg.to()))));
         Map<Timeline.Leg, Long> roundTrips = new HashMap<>();
         soundings.forEach((leg, reply) -> {
-            if (reply.join() instanceof AdminReply.RoundTrip(long micros)) {
+            if (reply.join() instanceof AdminReply.RoundTrip(long micros, boolean _)) {
                 roundTrips.put(leg, micros);
             }
         });

@@ -131,7 +131,7 @@ public sealed interface AdminReply {
     record Logs(List<LogLine> lines, int silentNodes) implements AdminReply {}
 
     /** The quickest of a few. */
-    record RoundTrip(long micros) implements AdminReply {}
+    record RoundTrip(long micros, boolean isDiverted) implements AdminReply {}
 
     /** Why this is not the reply that was expected. */
     default String reason() {

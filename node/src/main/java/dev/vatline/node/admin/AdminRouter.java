@@ -134,7 +134,7 @@ public final class AdminRouter {
             } else if (left > 1) {
                 sound(node, left - 1, nanos, reply);
             } else {
-                reply.accept(new AdminReply.RoundTrip(nanos / 1_000));
+                reply.accept(new AdminReply.RoundTrip(nanos / 1_000, channels.isDiverted(node)));
             }
         });
     }

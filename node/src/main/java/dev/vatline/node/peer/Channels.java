@@ -42,6 +42,13 @@ public final class Channels {
         default void lost(int node, Lane lane) {}
     }
 
+    /** What has come of connecting to a node, the best first. */
+    enum Contact {
+        OPEN,
+        TRIED,
+        NEVER
+    }
+
     /** The way to one node on one lane. */
     private static final class Channel {
         @Nullable
@@ -136,6 +143,7 @@ public final class Channels {
         byte[] packet = message.encode();
         packetsSent++;
         bytesSent += packet.length;
+        line.isNeeded |= isAwaited && !Diversions.isChatter(message);
         return line.send(packet, isAwaited);
     }
 
@@ -186,7 +194,21 @@ public final class Channels {
         return channel(node, lane).line;
     }
 
-    /** Sends to every node that this loop is connected to. */
+    public boolean isDiverted(int node) {
+        return diversions.isInUse(node, Lane.LINKS);
+    }
+
+    Contact contactWith(int node, Lane lane) {
+        Channel channel = channels.getOrDefault(lane, Map.of()).get(node);
+        if (channel == null || (channel.line == null && channel.failures == 0)) {
+            return Contact.NEVER;
+        }
+        return channel.line != null && channel.line.isAnswered() && !channel.line.isOverdue()
+                ? Contact.OPEN
+                : Contact.TRIED;
+    }
+
+    /** Sends to every node that this loop is connected to, or has a diversion to. */
     public void broadcast(PeerMessage message) {
         byte[] packet = message.encode();
         for (PeerConnection line : List.copyOf(open)) {
@@ -194,6 +216,7 @@ public final class Channels {
                 line.send(packet, false);
             }
         }
+        diversions.diverted().forEach(node -> send(node, Lane.LINKS, message, false));
     }
 
     /** Asks one connected node for the version of its charter. Counting up from any {@code turn} asks each of them. */
@@ -274,7 +297,7 @@ public final class Channels {
         if (!diversions.isInUse(line.node(), line.lane)) {
             events.lost(line.node(), line.lane);
         }
-        if (!line.isAnswered()) {
+        if (!line.isAnswered() && line.isNeeded) {
             diversions.doubt(line.node(), line.lane);
         }
     }

@@ -14,11 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries one loop's messages to a node by way of a third region, while the direct path to it is cut.
+ * Carries one loop's messages to a node by way of a third, while the direct path to it is cut.
  *
- * <p>A node that falls silent is sent an echo both ways. If only the one through the third region is answered, everything
- * goes that way until a direct one is. A node that is dead or merely slow answers neither first, so it gets no diversion. The
- * node in between stores nothing, and is replaced when it stops answering.
+ * <p>A node that falls silent is sent echoes: one directly, and others through {@link Middles}. If only one of those is answered,
+ * everything goes that way until a direct one is. A node that is dead or merely slow answers none first, so it gets no diversion.
+ * The node in between stores nothing, and is replaced when it stops answering.
  */
 final class Diversions {
     private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
@@ -49,7 +49,7 @@ final class Diversions {
         /** The node that its messages go through, or nobody while they still go direct. */
         int middle = ClusterMap.NOBODY;
 
-        /** The node through which the last echo was answered, until the next tick. */
+        /** The node through which the last echo was first answered, until the next tick. */
         int answeredThrough = ClusterMap.NOBODY;
 
         int echoes;
@@ -60,12 +60,13 @@ final class Diversions {
 
     private final Channels channels;
     private final Self self;
+    private final Middles middles;
     private final int loopNumber;
     private final boolean isOn;
     private final Channels.Events events;
     private final Map<Way, Doubt> doubts = new LinkedHashMap<>();
 
-    /** The regions to which some diversion is in use. Their other nodes need not be silent for long to be doubted. */
+    /** The regions that some diversion reaches only through another. Their other nodes need not be silent for long to be doubted. */
     private final Set<String> cutRegions = new HashSet<>();
 
     /** When each way last answered directly after a doubt. It is kept for a moment, or while its region is among those. */
@@ -80,15 +81,26 @@ final class Diversions {
         this.self = self;
         this.loopNumber = loopNumber;
         this.events = events;
+        middles = new Middles(self, channels);
     }
 
-    /** Notes that a node does not answer on a lane. */
+    /** No call waits for these, so their silence starts no search. They take a diversion that is open. */
+    static boolean isChatter(PeerMessage message) {
+        return message instanceof PeerMessage.Ping
+                || message instanceof PeerMessage.Echo
+                || message instanceof PeerMessage.Here
+                || (message instanceof PeerMessage.AskTime ask && ask.requests() == 0);
+    }
+
+    /** Notes that a node does not answer on a lane. Within a region a log needs no diversion: it commits with its third replica. */
     void doubt(int node, Lane lane) {
         Way way = new Way(node, lane);
+        boolean isFar = self.map().areApart(self.id(), node);
+        boolean isWorthIt = lane == Lane.LINKS || (lane == Lane.REPLICATION && isFar);
         if (!isOn
-                || (lane != Lane.LINKS && lane != Lane.REPLICATION)
+                || !isWorthIt
                 || doubts.containsKey(way)
-                || middles(node).isEmpty()) {
+                || middles.toTry(node, lane, 0).isEmpty()) {
             return;
         }
 
@@ -96,7 +108,13 @@ final class Diversions {
         doubt.wantedTick = ticks;
         doubts.put(way, doubt);
         scheduleTick();
-        echo(way, doubt);
+        if (isFar) {
+            echo(way, doubt);
+        } else {
+            // A neighbour that is well answers at once, and then nobody else need be asked.
+            channels.sendDirect(node, lane, new PeerMessage.Echo(false), true);
+            doubt.echoTick = ticks + PeerPolicy.ANSWER_TICKS;
+        }
     }
 
     boolean isInUse(int node, Lane lane) {
@@ -121,6 +139,14 @@ final class Diversions {
         return doubt.middle;
     }
 
+    /** The nodes whose links are diverted. */
+    List<Integer> diverted() {
+        return doubts.keySet().stream()
+                .filter(way -> way.lane == Lane.LINKS && isInUse(way.node, way.lane))
+                .map(Way::node)
+                .toList();
+    }
+
     PeerMessage wrap(int node, PeerMessage message) {
         return new PeerMessage.Diversion(
                 self.id(),
@@ -138,7 +164,7 @@ final class Diversions {
             return;
         }
         if (isInUse(way.node, way.lane)) {
-            LOG.debug("Reaching {} directly again", self.nameOf(way.node));
+            LOG.info("Reaching {} directly again", self.nameOf(way.node));
         }
         doubts.remove(way);
         provenDirect.put(way, ticks);
@@ -164,7 +190,7 @@ final class Diversions {
             Doubt doubt = doubts.get(way);
             if (!isAnswer) {
                 sender.reply(new PeerMessage.Echo(true));
-            } else if (doubt != null) {
+            } else if (doubt != null && doubt.unanswered > 0 && doubt.answeredThrough == ClusterMap.NOBODY) {
                 doubt.answeredThrough = line.node();
             }
         } else if (!(message instanceof PeerMessage.OfLine)) {
@@ -222,7 +248,7 @@ final class Diversions {
         if (through != ClusterMap.NOBODY) {
             doubt.unanswered = 0;
             if (through != doubt.middle) {
-                LOG.debug("Reaching {} through {}", self.nameOf(way.node), self.nameOf(through));
+                LOG.info("Reaching {} through {}", self.nameOf(way.node), self.nameOf(through));
                 doubt.middle = through;
                 resend(way);
             }
@@ -234,7 +260,7 @@ final class Diversions {
             }
             echo(way, doubt);
         }
-        if (doubt.middle != ClusterMap.NOBODY) {
+        if (self.map().areApart(doubt.middle, way.node)) {
             cutRegions.add(self.map().regionOf(way.node));
         }
     }
@@ -246,32 +272,16 @@ final class Diversions {
         }
     }
 
-    /** Each that is not answered goes through another node, and later, since a dead node is never going to answer. */
+    /** Each that is not answered goes through other nodes, and later, since a dead node is never going to answer. */
     private void echo(Way way, Doubt doubt) {
         PeerMessage echo = new PeerMessage.Echo(false);
-        List<Integer> middles = middles(way.node);
+
         channels.sendDirect(way.node, way.lane, echo, true);
-        if (!middles.isEmpty()) {
-            int middle = doubt.middle != ClusterMap.NOBODY && doubt.unanswered == 0
-                    ? doubt.middle
-                    : middles.get((self.id() + way.node + doubt.echoes++) % middles.size());
-            channels.sendDirect(middle, way.lane, wrap(way.node, echo), false);
-        }
+        List<Integer> tried = doubt.middle != ClusterMap.NOBODY && doubt.unanswered == 0
+                ? List.of(doubt.middle)
+                : middles.toTry(way.node, way.lane, doubt.echoes++);
+        tried.forEach(middle -> channels.sendDirect(middle, way.lane, wrap(way.node, echo), false));
         doubt.echoTick = ticks
                 + ((long) PeerPolicy.ECHO_TICKS << Math.clamp(doubt.unanswered++ - 2L, 0, PeerPolicy.ECHO_DOUBLINGS));
-    }
-
-    /** The nodes that are in neither this one's region nor another's. There are none for a node of this region. */
-    private List<Integer> middles(int node) {
-        String own = self.map().regionOf(self.id());
-        String other = self.map().regionOf(node);
-        return own.equals(other) || own.isEmpty() || other.isEmpty()
-                ? List.of()
-                : self.map().nodes().stream()
-                        .filter(member -> member.standing() == ClusterMap.Standing.ACTIVE)
-                        .filter(member ->
-                                !member.region().equals(own) && !member.region().equals(other))
-                        .map(ClusterMap.Member::id)
-                        .toList();
     }
 }

@@ -23,6 +23,9 @@ final class PeerConnection implements Connection.Listener, Sender {
     final boolean isDialled;
     final long openedMillis;
 
+    /** Whether more than {@linkplain Diversions#isChatter chatter} awaits an answer. */
+    boolean isNeeded;
+
     private final Channels channels;
     private final int node;
     private final Connection connection;
@@ -141,7 +144,9 @@ final class PeerConnection implements Connection.Listener, Sender {
                 close("it does not answer");
             } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
                 ping();
-                channels.diversions.doubt(node, lane);
+                if (isNeeded) {
+                    channels.diversions.doubt(node, lane);
+                }
             }
         } else if (isLong) {
             silentSinceMillis = NEVER;
@@ -191,6 +196,7 @@ final class PeerConnection implements Connection.Listener, Sender {
         region().heard(channels.loop.steadyMillis());
         silentSinceMillis = NEVER;
         owesAnswer = false;
+        isNeeded = false;
         isPinged = false;
         isOverdue = false;
         if (message instanceof PeerMessage.OfLine ofLine) {

@@ -16,8 +16,6 @@ import dev.vatline.node.peer.PeerMessage.Relayed;
  * the leader, and never to itself.
  */
 public final class Releases {
-    /** A connection within a region that has had no answer in this time may be cut. */
-    private static final long DIAL_MILLIS = 500;
 
     /** A link's packet, and the node that it goes to first: its destination, or a funnel. */
     public record Addressed(int next, int destination, byte[] link) {
@@ -106,20 +104,12 @@ public final class Releases {
         new Origin(leader, channels).reject(String.valueOf(cause.getMessage()));
     }
 
-    /** If this node cannot reach its neighbour, the leader still may. */
+    /** No answer comes this way, but awaiting one finds a cut. If this node cannot connect at all, the leader still may. */
     private void relay(int leader, Addressed addressed) {
         boolean isForFunnel = addressed.next != addressed.destination;
         Relayed relayed = new Relayed(leader, addressed.destination, isForFunnel, Lane.LINKS, addressed.link);
-        if (!channels.send(addressed.next, Lane.LINKS, relayed, false) || isInDoubt(addressed.next)) {
+        if (!channels.send(addressed.next, Lane.LINKS, relayed, true)) {
             channels.send(leader, Lane.LINKS, relayed, false);
         }
-    }
-
-    private boolean isInDoubt(int node) {
-        PeerConnection connection = channels.connection(node, Lane.LINKS);
-        return connection != null
-                && (connection.isAnswered()
-                        ? connection.isOverdue()
-                        : channels.loop.steadyMillis() - connection.openedMillis > DIAL_MILLIS);
     }
 }

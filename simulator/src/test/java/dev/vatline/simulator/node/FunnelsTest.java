@@ -43,7 +43,7 @@ class FunnelsTest {
         world = World.plan()
                 .nodesPerRegion(6)
                 .kernelsPerNode(kernelsPerNode)
-                .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)))
+                .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)).withoutDiversions())
                 .turnTimes(delivery -> delivery.vatName().startsWith("tally") ? takeHotTurn() : Duration.ZERO)
                 .start();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.drive.KernelDriver;
@@ -27,6 +28,7 @@ class MovesTest {
     private static final LogTuning LONG_LOG_SMALL_PACKETS = new LogTuning(1 << 20, 1 << 20, 1 << 20, 1 << 20, 64);
 
     private final World world = World.plan()
+            .tuning(Tuning.DEFAULT.withoutDiversions())
             .regions("east", "west")
             .nodesPerRegion(2)
             .replicas(1)

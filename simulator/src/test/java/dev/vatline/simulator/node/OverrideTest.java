@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -92,7 +93,7 @@ class OverrideTest {
     }
 
     private List<SimulatedNode> cutBetweenTheLastTwoVoters() {
-        start(World.plan().start());
+        start(World.plan().tuning(Tuning.DEFAULT.withoutDiversions()).start());
         List<SimulatedNode> holders = world.map().kernel(0).replicas().stream()
                 .map(world.nodes()::get)
                 .toList();

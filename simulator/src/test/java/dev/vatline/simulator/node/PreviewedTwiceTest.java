@@ -9,6 +9,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -72,7 +73,10 @@ class PreviewedTwiceTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().start();
+    private final World world = World.plan()
+            .tuning(Tuning.DEFAULT.withoutDiversions())
+            .spreadReplicas()
+            .start();
     private final SimulatedClient process = world.clientProcess("client", "east", options -> options.onKernel(0));
     private final Client client = process.client();
 

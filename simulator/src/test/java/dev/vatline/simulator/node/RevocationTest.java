@@ -2,6 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.Tuning;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
@@ -32,7 +33,10 @@ class RevocationTest {
     private static final String SECRET = "a leaked secret";
     private static final Token LEAKED = new Token("leaked", Tokens.digest(SECRET), Grant.everything("leaked"));
 
-    private final World world = World.plan().regions("east", "west", "north").start();
+    private final World world = World.plan()
+            .tuning(Tuning.DEFAULT.withoutDiversions())
+            .regions("east", "west", "north")
+            .start();
     private final Operator operator = new Operator(world, "east");
     private List<String> keepers;
     private String stray;

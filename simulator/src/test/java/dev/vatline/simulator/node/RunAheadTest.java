@@ -82,7 +82,7 @@ class RunAheadTest {
 
     private final World world = World.plan()
             .spreadReplicas()
-            .tuning(Tuning.DEFAULT.withRunningAhead(true))
+            .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions())
             .start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();

@@ -106,7 +106,7 @@ class SpreadTest {
         assertThat(follower).isNotEqualTo(destination);
         world.network().partition(List.of(follower), List.of(destination));
 
-        assertThat(timeCall()).isLessThan(15_000);
+        assertThat(timeCall()).isLessThan(3_000);
     }
 
     @ParameterizedTest

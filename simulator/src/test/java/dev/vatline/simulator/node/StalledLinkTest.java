@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StalledLinkTest {
-    private final World world = World.plan().regions("east", "west").start();
+    private final World world = World.plan()
+            .tuning(Tuning.DEFAULT.withoutDiversions())
+            .regions("east", "west")
+            .start();
     private final Operator operator = new Operator(world, "east");
 
     @Test

@@ -3,6 +3,7 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -378,7 +379,7 @@ class WrongFolderTest {
     }
 
     private void start(Plan plan, int ofKernel) {
-        world = plan.start();
+        world = plan.tuning(Tuning.DEFAULT.withoutDiversions()).start();
         kernel = ofKernel;
         try (Client client = client()) {
             client.await(Traffic.create(client, NAME, kernel).count(1));

@@ -326,7 +326,7 @@ final class SavedCluster implements AutoCloseable {
         Node node = Node.start(
                 founder.name(),
                 founding,
-                Tuning.DEFAULT.withRunningAhead(true),
+                Tuning.DEFAULT.withRunningAhead(true).withoutDiversions(),
                 new NodeEnvironment(
                         List.of(loop),
                         process.newLoop(),
