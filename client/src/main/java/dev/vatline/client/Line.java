@@ -206,7 +206,7 @@ final class Line implements Connection.Listener {
 
     private Connection connect(Address to, Connection.Listener listener) {
         Connection dialled = environment.dialer().dial(to, environment.loop(), listener);
-        dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
+        ToNode.greet(dialled, route.cluster(), options.token(), route.mapVersion());
         return dialled;
     }
 

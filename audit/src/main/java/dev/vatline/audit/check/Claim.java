@@ -23,6 +23,8 @@ public enum Claim {
     KEYS("a repeated key runs once, with the first result"),
     TAKEOVER("a takeover ends the older process"),
     REDELIVERY("a published object gets unanswered calls again, in order"),
+    SERVICE_ANSWER("a service's call has one key, and an answer that the outside gave"),
+    SERVICE_ORDER("the outside first sees a lane's calls in their order"),
     TIMERS("a timer fires once, never early, and not if cancelled"),
     UNIQUE_IDS("unique ids and call ids are never repeated"),
     MONEY("every balance is what the results say"),
@@ -39,6 +41,7 @@ public enum Claim {
     UPGRADE_GUARDS("an unfit upgrade is refused, and one out of reach waits"),
     RELEASE_FORMS("a later release uses its new forms once the cluster's version is raised, and no sooner"),
     RELEASE_GUARDS("a release without the cluster's version is refused, and so is a version that a node may lack"),
+    ROTATION("nodes take up changed certificates while they serve, and status says how far that has come"),
     MEMBERSHIP("replicas are where a change of nodes should leave them"),
     MEMBERSHIP_GUARDS("an unsafe change of nodes is refused"),
     TWINS("of two processes under one name, one ends"),
@@ -59,7 +62,7 @@ public enum Claim {
     POST_STATUS("a POST's status is true"),
     JAVASCRIPT("JavaScript's calls run in order, as a prefix with all saved"),
     JAVASCRIPT_RIDES_OUT("a JavaScript session rides out other nodes' faults"),
-    TOKEN_REACH("a token reaches only its names, and cannot administer"),
+    TOKEN_REACH("a token reaches only its names and methods, and has only its roles"),
     REVOCATION("a revoked token is cut off on every node, for good"),
     TOKEN_HOLDER("keys belong to the token's holder"),
     AUDIT_LOG("the audit log lists each operator's change once"),
@@ -73,6 +76,7 @@ public enum Claim {
     SAW_RETIRING("(the run had retirements that outlasted a fault)"),
     SAW_VERSIONS("(the run had laps that spanned two versions)"),
     SAW_POST_RETRY("(the run had keyed POSTs that went unanswered)"),
+    SAW_SERVICE_REPEAT("(the run had services' calls that were attempted again)"),
     SAW_SOCKET_END("(the run had JavaScript sessions that ended midway)");
 
     private final String text;

@@ -27,7 +27,9 @@ public final class Audit {
             new ForgottenPasts(),
             new FewerKernels(),
             new Rolling(),
+            new Rotation(),
             new Backups(),
+            new Services(),
             new Backlog(),
             new LargeValues(),
             new Clocks());

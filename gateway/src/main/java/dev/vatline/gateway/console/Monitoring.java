@@ -14,6 +14,7 @@ import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -89,9 +90,11 @@ public final class Monitoring {
         out.gauge(
                 "vatline_certificate_expiry_timestamp_seconds",
                 "When a certificate that this node started with expires.");
-        site.certificateExpiries().forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
+        site.certificateExpiries()
+                .get()
+                .forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
-        NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
+        NodeMetrics.write(now, source -> grant.may(Role.OBSERVE) || grant.mayLookUp(source), out);
         Exporter exporter = site.exporter();
         if (exporter != null) {
             out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")

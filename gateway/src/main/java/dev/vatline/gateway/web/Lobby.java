@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class Lobby {
     final WebRoutes routes;
     final NettyLoop loop;
 
-    private final @Nullable SslContext tls;
+    private final Supplier<@Nullable SslContext> certificates;
     private final int mostStrangers;
     private final int mostAdmitted;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -38,10 +39,10 @@ final class Lobby {
     private final Inflow inflow;
     private boolean isFinishing;
 
-    Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop, UnsavedMessages unsaved) {
+    Lobby(WebPort.Site site, WebRoutes routes, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
         this.routes = routes;
-        this.tls = tls;
+        certificates = site.tls();
         this.loop = loop;
         inflow = new Inflow(
                 loop, Runtime.getRuntime().maxMemory() / 16 / site.web().threads(), unsaved);
@@ -56,6 +57,7 @@ final class Lobby {
         strangers.add(socket);
         var _ = socket.closeFuture().addListener(_ -> strangers.remove(socket));
         socket.config().setAutoRead(false);
+        SslContext tls = certificates.get();
         if (tls != null) {
             socket.pipeline().addLast(tls.newHandler(socket.alloc()));
         }

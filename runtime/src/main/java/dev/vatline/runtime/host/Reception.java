@@ -6,7 +6,10 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.service.Service;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
@@ -16,6 +19,10 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ShownNames;
+import dev.vatline.values.service.ServiceInfo;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +44,7 @@ record Reception(
         Hosts hosts)
         implements FrontDesk, Calls.OfReception, Steps.OfReception {
     private static final int MOST_VATS_LISTED = 1000;
+    private static final int LONGEST_LANE_CHARS = 200;
 
     private interface AuditStep<T> {
         Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
@@ -44,16 +52,75 @@ record Reception(
 
     @Override
     public Remote lookup(String name, String caller) {
+        return shardToLookUp(name).find(name, reachOf(caller));
+    }
+
+    @Override
+    public Remote service(String name, String lane, String caller) {
+        if (lane == null || lane.length() > LONGEST_LANE_CHARS) {
+            throw new Refusals.BadName("a lane's name has up to " + LONGEST_LANE_CHARS + " characters");
+        }
+        return shardToLookUp(name).findLane(name, lane, reachOf(caller));
+    }
+
+    private Host shardToLookUp(String name) {
         Refusals.checkName("vat", name);
         if (!mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
-        return hosts.shardOf(name).find(name, reachOf(caller));
+        return hosts.shardOf(name);
+    }
+
+    @Override
+    public Promise<Void> createService(String name, ServicePolicy policy, Optional<String> region) {
+        require(Role.ADMINISTER, "create services");
+        Refusals.checkName("service", name);
+        var added = hosts.shardOf(name).addService(ServiceProgram.order(name, policy, region, hosts.scope()));
+        return audited("service create", name, policy.describe(), added, HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<Void> configureService(String name, ServicePolicy policy) {
+        require(Role.ADMINISTER, "change services");
+        return audited(
+                "service set", name, policy.describe(), findService(name).configure(policy), HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<ServiceInfo> describeService(String name) {
+        require(Role.OBSERVE, "list services");
+        return findService(name).describe();
+    }
+
+    @Override
+    public Promise<List<String>> services() {
+        require(Role.OBSERVE, "list services");
+        var parts = hosts.askEveryShard(Host::listServicesOfShard);
+        return hosts.after(parts).joinNotes(parts);
+    }
+
+    @Override
+    public WorkerDesk joinService(String name) {
+        Refusals.checkName("service", name);
+        if (!Objects.requireNonNull(hosts.grant()).mayServe(name)) {
+            throw new Refusals.NotAllowed(
+                    "this token may not serve " + name + ": that needs the name " + Grant.SERVE + name);
+        }
+        return hosts.programs()
+                .services
+                .busyHere(name, hosts.scope())
+                .orElseGet(() -> findService(name))
+                .join();
+    }
+
+    private Service findService(String name) {
+        Refusals.checkName("service", name);
+        return hosts.shardOf(name).findService(name);
     }
 
     @Override
     public Remote create(Order order, boolean mayExist, String caller) {
-        requireAdministrator("create vats");
+        require(Role.DEPLOY, "create vats");
         Refusals.checkName("vat", order.name());
         order.beside().ifPresent(neighbour -> Refusals.checkName("vat", neighbour));
         if (!order.program().isEmpty()) {
@@ -76,7 +143,7 @@ record Reception(
 
     @Override
     public Promise<List<Directory.Entry>> list(String prefix, String after, int limit, String caller) {
-        requireAdministrator("list vats");
+        require(Role.OBSERVE, "list vats");
         if (limit < 1 || limit > MOST_VATS_LISTED) {
             throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
         }
@@ -86,7 +153,7 @@ record Reception(
 
     @Override
     public Promise<Void> end(String name, String caller) {
-        requireAdministrator("end vats");
+        require(Role.ADMINISTER, "end vats");
         Refusals.checkName("vat", name);
         countChange();
         return audited("end", name, "", hosts.shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
@@ -94,7 +161,7 @@ record Reception(
 
     @Override
     public Promise<Directory.Entry> move(Move move) {
-        requireAdministrator("move vats");
+        require(Role.OPERATE, "move vats");
         Refusals.checkName("vat", move.name());
         String detail = move.kernel().map(kernel -> "to kernel " + kernel).orElse("")
                 + move.region().map(region -> "to " + Values.quote(region)).orElse("")
@@ -165,6 +232,13 @@ record Reception(
         if (!mayLookUp(vat)) {
             return hosts.shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
         }
+        Grant grant = Objects.requireNonNull(hosts.grant());
+        for (Packed message : messages) {
+            String objection = grant.objectionTo(new Value(message.bytes(), new long[0]));
+            if (objection != null) {
+                throw new Refusals.NotAllowed(objection);
+            }
+        }
         return hosts.shardOf(key)
                 .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
     }
@@ -192,7 +266,8 @@ record Reception(
     @Override
     public Promise<ProgramInfo> deployWith(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options) {
-        requireAdministrator("deploy programs");
+        require(Role.DEPLOY, "deploy programs");
+        requireRightsFor(options);
         Refusals.checkName("program", program);
         if (options.adopts() && reach.isPresent()) {
             throw new Refusal(
@@ -208,14 +283,15 @@ record Reception(
 
     @Override
     public Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
-        requireAdministrator("check programs");
+        require(Role.DEPLOY, "check programs");
+        options.ifPresent(this::requireRightsFor);
         Refusals.checkName("program", program);
         return hosts.shardOf(program).checkRelease(program, jar, intent, options);
     }
 
     @Override
     public Promise<ProgramInfo> rollBack(String program, Optional<Integer> version) {
-        requireAdministrator("roll programs back");
+        require(Role.DEPLOY, "roll programs back");
         Refusals.checkName("program", program);
         String detail = version.map(number -> "to version " + number).orElse("");
         var reverted = hosts.shardOf(program).revert(program, version);
@@ -224,14 +300,14 @@ record Reception(
 
     @Override
     public Promise<List<ProgramInfo>> programs() {
-        requireAdministrator("list programs");
+        require(Role.OBSERVE, "list programs");
         var parts = hosts.askEveryShard(Host::listProgramsOfShard);
         return hosts.after(parts).mergePrograms(parts);
     }
 
     @Override
     public Promise<List<String>> relist(List<Integer> heirs) {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         if (heirs.size() != hosts.topology().shards()) {
             throw new Refusal("the directory has " + hosts.topology().shards() + " shards, not " + heirs.size());
         }
@@ -249,7 +325,7 @@ record Reception(
     }
 
     private Promise<Void> holdEverywhere(Function<Host, Promise<Void>> hold) {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         // The heirs of lost shards are not shards yet.
         var parts = hosts.askEveryKernel(hold);
         return hosts.after(parts).allKept(parts);
@@ -257,7 +333,7 @@ record Reception(
 
     @Override
     public Promise<Void> forgetLostKeys() {
-        requireAdministrator("abandon kernels");
+        require(Role.ADMINISTER, "abandon kernels");
         var parts = hosts.askEveryShard(Host::forgetLostKeysOfShard);
         return audited("abandon", "", "forget keys", hosts.after(parts).allKept(parts), HostSteps::auditEnd);
     }
@@ -318,10 +394,17 @@ record Reception(
         return grant == null || grant.mayLookUp(vat);
     }
 
-    private void requireAdministrator(String what) {
+    /** Even checking a trusted jar runs its code, with all the rights of the node's process. */
+    private void requireRightsFor(DeployOptions options) {
+        if (options.trusted()) {
+            require(Role.ADMINISTER, "deploy trusted programs");
+        }
+    }
+
+    private void require(Role role, String what) {
         Grant grant = hosts.grant();
-        if (grant != null && !grant.administer()) {
-            throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to administer");
+        if (grant != null && !grant.may(role)) {
+            throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to " + role);
         }
     }
 }

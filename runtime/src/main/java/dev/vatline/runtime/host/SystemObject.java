@@ -46,6 +46,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<String, AdoptedClasses> adopters = table();
     private Table<KeyedCalls.Key, byte[]> keys = table();
     private Table<String, Set<String>> judgedJars = table();
+    private Table<String, Boolean> services = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -85,9 +86,10 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 new KeyedCalls(keyedCalls, failuresShown, answered, lost, references, hosts),
                 new SessionNames(sessions, sessionClaims, sessionsByHolder, sessionsCountedSince, lost, hosts),
                 new Neighbours(shard),
+                new ServiceNames(services, shard),
                 new Relocation(shard, hosts),
                 new Releases(registry, loading, adopting, hosts),
-                new Relisting(vats, installed, registry, lost, hosts),
+                new Relisting(vats, services, installed, registry, lost, hosts),
                 audit,
                 references,
                 unused,
