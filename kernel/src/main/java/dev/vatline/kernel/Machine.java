@@ -458,7 +458,8 @@ final class Machine implements Kernel {
         if (!hosting.heldTurns.isWriting() || !pressure.admitsHeavyWork()) {
             return 0;
         }
-        pressure.didHeavyWork(Costs.nanos(0, hosting.heldTurns.writePart()));
+        long costNanos = Costs.nanos(0, hosting.heldTurns.writePart());
+pressure.didHeavyWork(costNanos, costNanos);
         return 1;
     }
 
@@ -472,7 +473,8 @@ final class Machine implements Kernel {
         int steps = run(task, budget, slice);
         long elapsedNanos = slice.elapsedNanos();
         hosting.meters.charge(steps, elapsedNanos);
-        pressure.didHeavyWork(agenda.finish(slice, elapsedNanos));
+        long costNanos = agenda.finish(slice, elapsedNanos);
+pressure.didHeavyWork(costNanos, Math.min(costNanos, slice.bulkNanos(elapsedNanos)));
         return steps;
     }
 

@@ -23,8 +23,12 @@ public interface Pressure {
         return true;
     }
 
-    /** Hears of each task's cost, which is zero unless it turned out to be heavy. */
-    default void didHeavyWork(long costNanos) {}
+    /**
+     * Hears of each task's cost, which is zero unless it turned out to be heavy.
+     *
+     * @param bulkNanos the part of it that is for large values or slow turns, and not for many small rows
+     */
+    default void didHeavyWork(long costNanos, long bulkNanos) {}
 
     /** Whether a commit takes so long that clients should be sent what is certain before it. */
     default boolean wantsPreviews() {

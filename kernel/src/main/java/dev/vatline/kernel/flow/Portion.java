@@ -34,6 +34,8 @@ public final class Portion {
     private long sizeNanos = NANOS;
     private long roundNanos;
     private long spentNanos;
+private long owedNanos;
+private long sealedOwedNanos;
     private long workedNanos;
     private long sealedNanos;
     private long sealedCostNanos;
@@ -58,15 +60,17 @@ public final class Portion {
                     || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
             long restNanos = isStrained.getAsBoolean()
                     ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
-                    : waits ? sealedCostNanos : 0;
+                    : waits ? sealedOwedNanos : 0;
             phase = nanos.getAsLong() - workedNanos >= restNanos ? Phase.OPEN : phase;
         }
         return phase == Phase.OPEN && !isSpent();
     }
 
-    public void spend(long costNanos) {
-        if (costNanos > 0) {
-            spentNanos += costNanos;
+    public void spend(long bulkNanos) { spend(bulkNanos, bulkNanos); }
+
+    private static final int TRIAL = Integer.getInteger("heavy", 0);
+
+    public void spend(long costNanos, long bulkNanos) { if (costNanos > 0) { spentNanos += TRIAL >= 2 ? (costNanos + bulkNanos) / 2 : costNanos; owedNanos += TRIAL % 2 == 1 ? bulkNanos : TRIAL >= 2 ? (costNanos + bulkNanos) / 2 : costNanos;
             workedNanos = phase == Phase.OPEN ? nanos.getAsLong() : workedNanos;
         }
     }
@@ -81,10 +85,10 @@ public final class Portion {
         if (isSpent()) {
             if (phase == Phase.OPEN) {
                 sealedNanos = nanos.getAsLong();
-                sealedCostNanos = spentNanos;
+                sealedCostNanos = spentNanos; sealedOwedNanos = owedNanos;
                 phase = Phase.SEALED;
             }
-            spentNanos = 0;
+            spentNanos = 0; owedNanos = 0;
         }
     }
 

@@ -26,7 +26,8 @@ final class PageTimer {
         nextMillis = nowMillis + GAP_MILLIS;
         boolean isAdmitted = pressure.admitsHeavyWork();
         if (isAdmitted) {
-            pressure.didHeavyWork(Costs.nanos(0, pageBytes));
+            long costNanos = Costs.nanos(0, pageBytes);
+pressure.didHeavyWork(costNanos, costNanos);
         }
         return isAdmitted;
     }

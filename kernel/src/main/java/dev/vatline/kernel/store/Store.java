@@ -221,7 +221,9 @@ public final class Store {
         return changes + handledBytes / Table.USUAL_ROW_BYTES;
     }
 
-    /** Notes bytes that stay in memory until the next flush. */
+    long handledBytes() { return handledBytes; }
+
+/** Notes bytes that stay in memory until the next flush. */
     public void noteBytes(long bytes) {
         handledBytes += bytes;
     }

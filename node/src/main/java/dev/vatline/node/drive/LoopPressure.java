@@ -128,8 +128,7 @@ final class LoopPressure implements Pressure {
     }
 
     @Override
-    public void didHeavyWork(long costNanos) {
-        portion.spend(costNanos);
+    public void didHeavyWork(long costNanos, long bulkNanos) { portion.spend(costNanos, bulkNanos);
     }
 
     @Override
