@@ -459,7 +459,7 @@ final class Machine implements Kernel {
             return 0;
         }
         long costNanos = Costs.nanos(0, hosting.heldTurns.writePart());
-pressure.didHeavyWork(costNanos, costNanos);
+        pressure.didHeavyWork(costNanos, costNanos);
         return 1;
     }
 
@@ -474,7 +474,7 @@ pressure.didHeavyWork(costNanos, costNanos);
         long elapsedNanos = slice.elapsedNanos();
         hosting.meters.charge(steps, elapsedNanos);
         long costNanos = agenda.finish(slice, elapsedNanos);
-pressure.didHeavyWork(costNanos, Math.min(costNanos, slice.bulkNanos(elapsedNanos)));
+        pressure.didHeavyWork(costNanos, Math.min(costNanos, slice.bulkNanos(elapsedNanos)));
         return steps;
     }
 

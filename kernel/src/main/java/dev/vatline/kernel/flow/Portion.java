@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * each kernel that it passes, and would otherwise find megabytes, or a slow turn, ahead of it every time.
  *
  * <p>When a portion is spent, heavy flows rest for one step, and then until all that was sealed by the end of
- * that step has committed.
+ * that step has committed. Small rows make a commit little slower, so that wait lasts no longer than the portion's large values and slow turns cost.
  */
 public final class Portion {
     /** A portion's size, in {@link Costs}. The pause after a portion includes its seal, and never lasts longer than the portion cost. */
@@ -34,8 +34,8 @@ public final class Portion {
     private long sizeNanos = NANOS;
     private long roundNanos;
     private long spentNanos;
-private long owedNanos;
-private long sealedOwedNanos;
+    private long spentBulkNanos;
+    private long sealedBulkNanos;
     private long workedNanos;
     private long sealedNanos;
     private long sealedCostNanos;
@@ -60,17 +60,21 @@ private long sealedOwedNanos;
                     || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
             long restNanos = isStrained.getAsBoolean()
                     ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
-                    : waits ? sealedOwedNanos : 0;
+                    : waits ? sealedBulkNanos : 0;
             phase = nanos.getAsLong() - workedNanos >= restNanos ? Phase.OPEN : phase;
         }
         return phase == Phase.OPEN && !isSpent();
     }
 
-    public void spend(long bulkNanos) { spend(bulkNanos, bulkNanos); }
+    public void spend(long bulkNanos) {
+        spend(bulkNanos, bulkNanos);
+    }
 
-    private static final int TRIAL = Integer.getInteger("heavy", 0);
-
-    public void spend(long costNanos, long bulkNanos) { if (costNanos > 0) { spentNanos += TRIAL >= 2 ? (costNanos + bulkNanos) / 2 : costNanos; owedNanos += TRIAL % 2 == 1 ? bulkNanos : TRIAL >= 2 ? (costNanos + bulkNanos) / 2 : costNanos;
+    /** @param bulkNanos the part of the cost that is for large values or slow turns */
+    public void spend(long costNanos, long bulkNanos) {
+        if (costNanos > 0) {
+            spentNanos += costNanos;
+            spentBulkNanos += bulkNanos;
             workedNanos = phase == Phase.OPEN ? nanos.getAsLong() : workedNanos;
         }
     }
@@ -85,10 +89,12 @@ private long sealedOwedNanos;
         if (isSpent()) {
             if (phase == Phase.OPEN) {
                 sealedNanos = nanos.getAsLong();
-                sealedCostNanos = spentNanos; sealedOwedNanos = owedNanos;
+                sealedCostNanos = spentNanos;
+                sealedBulkNanos = spentBulkNanos;
                 phase = Phase.SEALED;
             }
-            spentNanos = 0; owedNanos = 0;
+            spentNanos = 0;
+            spentBulkNanos = 0;
         }
     }
 

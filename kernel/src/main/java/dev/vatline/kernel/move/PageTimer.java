@@ -27,7 +27,7 @@ final class PageTimer {
         boolean isAdmitted = pressure.admitsHeavyWork();
         if (isAdmitted) {
             long costNanos = Costs.nanos(0, pageBytes);
-pressure.didHeavyWork(costNanos, costNanos);
+            pressure.didHeavyWork(costNanos, costNanos);
         }
         return isAdmitted;
     }

@@ -1,8 +1,8 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.flow.Portion;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.flow.Portion;
 
 /** Measures one task's run, by its time and by the rows and bytes that it handles. */
 public final class Slice {
@@ -10,12 +10,13 @@ public final class Slice {
     private final Pressure pressure;
     private final long startEffort;
     private final long startBytes;
-private final long startNanos;
+    private final long startNanos;
 
     public Slice(Store store, Pressure pressure) {
         this.store = store;
         this.pressure = pressure;
-        startEffort = store.effort(); startBytes = store.handledBytes();
+        startEffort = store.effort();
+        startBytes = store.handledBytes();
         startNanos = pressure.nanos();
     }
 

@@ -221,9 +221,11 @@ public final class Store {
         return changes + handledBytes / Table.USUAL_ROW_BYTES;
     }
 
-    long handledBytes() { return handledBytes; }
+    long handledBytes() {
+        return handledBytes;
+    }
 
-/** Notes bytes that stay in memory until the next flush. */
+    /** Notes bytes that stay in memory until the next flush. */
     public void noteBytes(long bytes) {
         handledBytes += bytes;
     }

@@ -128,7 +128,8 @@ final class LoopPressure implements Pressure {
     }
 
     @Override
-    public void didHeavyWork(long costNanos, long bulkNanos) { portion.spend(costNanos, bulkNanos);
+    public void didHeavyWork(long costNanos, long bulkNanos) {
+        portion.spend(costNanos, bulkNanos);
     }
 
     @Override
