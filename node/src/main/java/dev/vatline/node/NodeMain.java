@@ -46,6 +46,7 @@ public final class NodeMain {
             process.node().whenDisplaced(why -> over.complete(Optional.of(why)));
             trial.require();
             IdleHeap.keepSmall();
+            HeapPages.supplyAhead();
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);
