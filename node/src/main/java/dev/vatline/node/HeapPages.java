@@ -61,7 +61,8 @@ final class HeapPages {
         MethodHandle advise = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("madvise"),
                 FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-        for (Matcher mapping = ANONYMOUS.matcher(Files.readString(MAPS, StandardCharsets.ISO_8859_1)); mapping.find(); ) {
+        for (Matcher mapping = ANONYMOUS.matcher(Files.readString(MAPS, StandardCharsets.ISO_8859_1));
+                mapping.find(); ) {
             long low = Long.parseUnsignedLong(mapping.group(1), 16);
             long high = Long.parseUnsignedLong(mapping.group(2), 16);
             for (long done = 0; high - low >= LEAST_BYTES && 2 * done < high - low; done += STEP_BYTES) {

@@ -42,7 +42,9 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
     }
 
     public List<Integer> all() {
-        return Stream.concat(voters.stream(), learners.stream()).toList();
+        return learners.isEmpty()
+                ? voters
+                : Stream.concat(voters.stream(), learners.stream()).toList();
     }
 
     public boolean isReplacing() {

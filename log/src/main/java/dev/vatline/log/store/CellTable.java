@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One space of a {@link Layer}: a hash table of addresses in its arena. It is put in order only if somebody scans it. */
+/** One space of a {@link Layer}: a hash table of addresses in its arena. It is put in order only where somebody scans it. */
 final class CellTable {
     /** A key's copy and its place in a tree, besides the key's own bytes. */
     private static final int ORDERED_KEY_BYTES = 96;
@@ -22,6 +22,7 @@ final class CellTable {
 
     private int size;
     private @Nullable TreeSet<Cell> ordered;
+    private ScannedPrefixes scanned = new ScannedPrefixes();
     private long orderedBytes;
 
     /** The hashes of keys that have yet to be put in order. Most are gone again before that. */
@@ -42,6 +43,7 @@ final class CellTable {
         }
         CellTable table = new CellTable(next);
         table.ordered = new TreeSet<>();
+        table.scanned = scanned.copy();
         table.unscannedLayers = unscannedLayers + 1;
         return table;
     }
@@ -112,7 +114,10 @@ final class CellTable {
     Iterator<Cell> scan(Cell from, Cell to, boolean descending) {
         if (ordered == null) {
             ordered = new TreeSet<>();
-            for (Cell cell : sorted()) {
+        }
+        if (scanned.add(from, to)) {
+            for (Cell cell : CellSort.sorted(
+                    Arrays.stream(cells()).filter(scanned::covers).toArray(Cell[]::new))) {
                 addToOrder(cell);
             }
         }
@@ -135,6 +140,10 @@ final class CellTable {
 
     /** Another thread may call this once the table is no longer written. */
     Cell[] sorted() {
+        return CellSort.sorted(cells());
+    }
+
+    private Cell[] cells() {
         // In the order of their addresses, cells are read from memory in one sweep.
         int[] addresses = new int[size];
         int count = 0;
@@ -146,11 +155,11 @@ final class CellTable {
         Arrays.sort(addresses);
         Cell[] cells = new Cell[size];
         Arrays.setAll(cells, index -> arena.cell(addresses[index]));
-        return CellSort.sorted(cells);
+        return cells;
     }
 
     private void added(Cell change) {
-        if (ordered != null) {
+        if (ordered != null && scanned.covers(change)) {
             orderLater(change.keyHash());
         }
         if (++size > buckets.length / 2) {
@@ -191,7 +200,7 @@ final class CellTable {
     }
 
     private void addToOrder(Cell cell) {
-        if (ordered != null && ordered.add(new Cell(cell.detachedKey()))) {
+        if (ordered != null && scanned.covers(cell) && ordered.add(new Cell(cell.detachedKey()))) {
             orderedBytes += ORDERED_KEY_BYTES + cell.keyLength();
         }
     }
@@ -208,7 +217,7 @@ final class CellTable {
         }
         buckets[hole] = 0;
         size--;
-        if (ordered != null && ordered.remove(key)) {
+        if (ordered != null && scanned.covers(key) && ordered.remove(key)) {
             orderedBytes -= ORDERED_KEY_BYTES + key.keyLength();
         }
     }

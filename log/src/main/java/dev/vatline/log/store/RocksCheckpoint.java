@@ -51,6 +51,11 @@ final class RocksCheckpoint implements Checkpoint {
     /** A sweep ends at a larger row, whose point read is mostly copying anyway. */
     private static final int SWEPT_ROW_BYTES = 1 << 10;
 
+    /** The most that opening reads of one space, to learn whether it has only {@link FewKeys}. */
+    private static final int SURVEYED_BYTES = 8 << 20;
+
+    private static final int SURVEYED_DELETIONS = 10_000;
+
     private record Rollback(RocksManifest manifest, Mark mark) {}
 
     private final RealDisk folder;
@@ -58,7 +63,9 @@ final class RocksCheckpoint implements Checkpoint {
     private final RocksDB database;
 
     private final ReadAhead readAhead = new ReadAhead(new Reads(), READ_AHEAD_BYTES);
+    private final FewKeys fewKeys = new FewKeys();
     private final Garbage garbage = new Garbage();
+    private boolean isSurveyed;
     private CompletableFuture<?> compaction = CompletableFuture.completedFuture(true);
 
     private RocksCheckpoint(RealDisk folder, Options options, RocksDB database) {
@@ -152,7 +159,8 @@ final class RocksCheckpoint implements Checkpoint {
         }
         try (Options options = new Options(shared).setCreateIfMissing(!hasTables)) {
             return new RocksCheckpoint(
-                    folder, shared, RocksDB.open(options, folder.path().toString()));
+                            folder, shared, RocksDB.open(options, folder.path().toString()))
+                    .surveyed();
         } catch (RocksDBException e) {
             throw translate(folder, e);
         }
@@ -160,7 +168,7 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return readAhead.get(key);
+        return !isSurveyed || fewKeys.mayHave(space(key), key) ? readAhead.get(key) : null;
     }
 
     @Override
@@ -191,6 +199,9 @@ final class RocksCheckpoint implements Checkpoint {
             }
             database.ingestExternalFile(files, ingesting);
             readAhead.forget();
+            changes.stream()
+                    .filter(change -> change.value() == null)
+                    .forEach(gone -> fewKeys.remove(space(gone), gone.key()));
         } catch (RocksDBException e) {
             throw translate(folder, e);
         }
@@ -266,7 +277,37 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     private static int space(Change change) {
-        return change.key().length == 0 ? 0 : change.key()[0] & 0xFF;
+        return space(change.key());
+    }
+
+    private static int space(byte[] key) {
+        return key.length == 0 ? 0 : key[0] & 0xFF;
+    }
+
+    private RocksCheckpoint surveyed() {
+        int space = 0;
+        try (ReadOptions reading =
+                        new ReadOptions().setFillCache(false).setMaxSkippableInternalKeys(SURVEYED_DELETIONS);
+                RocksIterator rows = database.newIterator(reading)) {
+            long[] bytes = new long[ReplicaRows.SPACES];
+            for (rows.seekToFirst(); rows.isValid() && (space = space(rows.key())) < ReplicaRows.OWN_SPACE; ) {
+                bytes[space] += rows.value(new byte[0]);
+                if (fewKeys.add(space, rows.key()) && bytes[space] < SURVEYED_BYTES) {
+                    rows.next();
+                } else {
+                    fewKeys.giveUp(space, space + 1);
+                    rows.seek(new byte[] {(byte) (space + 1)});
+                }
+            }
+            rows.status();
+            space = ReplicaRows.OWN_SPACE;
+        } catch (RocksDBException e) {
+            // If it was damage, a read of those rows reports it.
+            LOGGER.debug("The survey of {} ended early", folder, e);
+        }
+        fewKeys.giveUp(space, ReplicaRows.SPACES);
+        isSurveyed = true;
+        return this;
     }
 
     private void writeTable(String file, List<? extends Change> changes) throws RocksDBException {
@@ -280,6 +321,7 @@ final class RocksCheckpoint implements Checkpoint {
                     table.delete(change.key());
 
                 } else {
+                    fewKeys.add(space(change), change.key());
                     table.put(change.key(), value);
                 }
             }

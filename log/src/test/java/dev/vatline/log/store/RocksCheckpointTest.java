@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +51,29 @@ final class RocksCheckpointTest {
                 Thread.sleep(10);
             }
             assertThat(bytes(disk)).isLessThan(1_000_000);
+        }
+    }
+
+    @Test
+    void everyRowIsFoundWhetherItsSpaceHasFewOrMany() {
+        RealDisk disk = RealDisk.at(folder.resolve("checkpoint"));
+        Random random = new Random(2);
+        int[] keysOfSpace = {3, 1500, 300, 12, 3};
+        Map<byte[], Written> rows = new TreeMap<>(Arrays::compareUnsigned);
+        for (int opening = 0; opening < 3; opening++) {
+            try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+                for (int write = 0; write < 3; write++) {
+                    assertThat(rows.values()).allMatch(row -> Arrays.equals(checkpoint.get(row.key()), row.value()));
+                    for (int space = 0; space < keysOfSpace.length; space++) {
+                        for (int number = 0; number < keysOfSpace[space]; number++) {
+                            byte[] key = {(byte) space, (byte) (number >> 8), (byte) number};
+                            int bytes = space == 3 ? 2 << 20 : write;
+                            rows.put(key, new Written(key, random.nextInt(3) == 0 ? null : new byte[bytes]));
+                        }
+                    }
+                    checkpoint.write(List.copyOf(rows.values()));
+                }
+            }
         }
     }
 
