@@ -33,16 +33,10 @@ final class HeapPages {
 
     private HeapPages() {}
 
+    /** Returns only if it cannot, as on other systems. */
     static void supplyAhead() {
-        if (Files.exists(MAPS)) {
-            Thread.ofPlatform().name("vatline-heap-pages").daemon().start(HeapPages::run);
-        }
-    }
-
-    private static void run() {
         try {
-            // A heap that starts large is left to its owner's options.
-            for (long supplied = Math.max(LEAST_BYTES, Runtime.getRuntime().totalMemory()); ; ) {
+            for (long supplied = LEAST_BYTES; ; ) {
                 Thread.sleep(Duration.ofSeconds(1));
                 if (Runtime.getRuntime().totalMemory() > supplied) {
                     supplied = Runtime.getRuntime().totalMemory();

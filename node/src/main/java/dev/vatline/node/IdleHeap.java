@@ -22,11 +22,8 @@ final class IdleHeap {
 
     private IdleHeap() {}
 
+    /** Returns once the node has work. */
     static void keepSmall() {
-        Thread.ofPlatform().name("vatline-idle-heap").daemon().start(IdleHeap::run);
-    }
-
-    private static void run() {
         for (int idleSeconds = 0; idleSeconds < IDLE_SECONDS; ) {
             idleSeconds = isIdleForASecond() ? idleSeconds + 1 : 0;
             if (allocatedBytes() > STARTING_BYTES) {
