@@ -34,6 +34,7 @@ final class RowPage {
     private static final VarHandle FOUR_LABELS =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_LABEL = 0x0001_0001_0001_0001L;
+    private static final long FOUR_TAG_MASKS = 0xFFF0_FFF0_FFF0_FFF0L;
 
     private final byte[] storedKey;
     private final byte[] bytes;
@@ -155,7 +156,7 @@ final class RowPage {
         int number = from;
         for (; number + 4 <= count; number += 4) {
             long labels = (long) FOUR_LABELS.get(bytes, Character.BYTES * (FIRST_LABEL + number));
-            long differences = (labels & (EACH_LABEL * TAG_MASK)) ^ (EACH_LABEL * tag);
+            long differences = (labels & FOUR_TAG_MASKS) ^ (EACH_LABEL * tag);
             // Only a difference of zero borrows from its top bit.
             if (((differences - EACH_LABEL) & ~differences & (EACH_LABEL << (Character.SIZE - 1))) != 0) {
                 break;
