@@ -11,6 +11,7 @@ import dev.vatline.kernel.move.Leaving;
 import dev.vatline.kernel.move.Moving;
 import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
+import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Claims;
@@ -109,8 +110,15 @@ public final class Hosting {
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
-        unanswered = () ->
-                Stream.concat(sessions.unanswered().stream(), surroundings.unanswered(store.timeMillis()).stream());
+        unanswered = () -> Stream.concat(
+                sessions.unanswered().stream(),
+                surroundings
+                        .unanswered(
+                                store.timeMillis(),
+                                object -> protocol.exports.find(object) instanceof Export export
+                                        && protocol.exports.isHere(object)
+                                        && vats.isOpen(export.vat()))
+                        .stream());
         requests = new Requests(
                 settings.caps(),
                 vats,

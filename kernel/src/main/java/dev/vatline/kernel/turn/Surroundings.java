@@ -2,6 +2,7 @@ package dev.vatline.kernel.turn;
 
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a kernel asks the code above it, apart from running turns. */
@@ -53,8 +54,8 @@ public interface Surroundings {
         return null;
     }
 
-    /** The services in this kernel that have calls to answer. */
-    default List<Unanswered> unanswered(long nowMillis) {
+    /** The services in this kernel that have calls to answer. {@code isHere} takes an object. */
+    default List<Unanswered> unanswered(long nowMillis, LongPredicate isHere) {
         return List.of();
     }
 

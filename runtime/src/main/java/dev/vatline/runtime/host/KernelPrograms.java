@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +160,8 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
-    public List<Unanswered> unanswered(long nowMillis) {
-        return services.unanswered(nowMillis);
+    public List<Unanswered> unanswered(long nowMillis, LongPredicate isHere) {
+        return services.unanswered(nowMillis, isHere);
     }
 
     @Override

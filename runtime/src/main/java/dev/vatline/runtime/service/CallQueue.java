@@ -7,6 +7,8 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
+import dev.vatline.api.Timer;
+import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
@@ -38,14 +40,21 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** Silence is counted in ticks, so that a failover or a backlog here is not taken for a worker's death. */
     private static final int TICKS_OF_SILENCE = 6;
 
+    private static final long SLOWEST_TICK_MILLIS = 15_000;
     private static final int PAGE_ROWS = 1000;
 
-    record Place(String lane, long number) {}
-
     /** @param cluster that accepted it. If this one was restored from that, the call may have run there since. */
-    record Call(Resolver<Object> answer, long sinceMillis, long weight, long cluster) {}
+    record Call(Resolver<Object> answer, long weight, long cluster) {}
 
-    private final Table<Place, Call> calls = table();
+    record Next(long number, long sinceMillis) {}
+
+    private final Table<Long, Call> calls = table();
+
+    /** The call behind each, in its lane. A scan for it would pass over the rows of all that had gone before. */
+    private final Table<Long, Next> nexts = table();
+
+    private final Table<String, Long> lastInLane = table();
+
     /** Apart from the calls, so that only a hand-out reads a large one. */
     private final Table<Long, Job> messages = table();
 
@@ -58,7 +67,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private long waitingCalls;
     private long waitingBytes;
     private int runningCalls;
-    private boolean isTicking;
+    private @Nullable Timer nextTick;
+    private boolean ticksQuickly;
     /** What idle workers wait for. */
     private @Nullable Deferred<Void> work;
 
@@ -79,6 +89,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     @Override
     public Promise<Void> configure(ServicePolicy next) {
         policy = next;
+        tickAfter(TICK_MILLIS);
         wakeWorkers();
         return Promise.done();
     }
@@ -107,16 +118,20 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             answer.reject(notRun("ServiceFull", "its backlog has reached " + policy.backlogBytes() + " bytes"));
             return;
         }
-        Call call = new Call(answer, millis(), weigh(message), ServiceProgram.cluster());
+        Call call = new Call(answer, weigh(message), ServiceProgram.cluster());
         lastNumber++;
-        if (firstOf(lane).isEmpty()) {
-            makeReady(lastNumber, Head.of(lane, call.sinceMillis));
+        Long ahead = lastInLane.get(lane);
+        if (ahead == null) {
+            makeReady(lastNumber, Head.of(lane, millis()));
+        } else {
+            nexts.put(ahead, new Next(lastNumber, millis()));
         }
-        calls.put(new Place(lane, lastNumber), call);
+        lastInLane.put(lane, lastNumber);
+        calls.put(lastNumber, call);
         messages.put(lastNumber, new Job(lastNumber, globalId(), message));
         waitingCalls++;
         waitingBytes += call.weight;
-        if (!isTicking) {
+        if (nextTick == null) {
             tick();
         }
     }
@@ -132,6 +147,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         List<Job> jobs = handOut(worker, Math.min(room, policy.concurrency() - runningCalls));
         if (runningCalls > 0) {
             silentTicks.put(worker, 0);
+            if (!ticksQuickly) {
+                tickAfter(TICK_MILLIS);
+            }
         }
         if (hasWork()) {
             wakeWorkers();
@@ -166,13 +184,28 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             List.of(ready, resting).forEach(this::giveUpOverdue);
         }
         wakeIfWork();
-        ServiceProgram.publish(describe().get());
-        isTicking = waitingCalls > 0;
-        if (isTicking) {
-            at(Instant.ofEpochMilli(millis() + TICK_MILLIS)).tick();
-        } else {
+        ServiceInfo info = describe().get();
+        ServiceProgram.publish(info);
+        nextTick = null;
+        ticksQuickly = false;
+        if (waitingCalls == 0) {
             silentTicks.clear();
+        } else if (runningCalls > 0 || policy.endpoint().isPresent()) {
+            tickAfter(TICK_MILLIS);
+        } else {
+            long untilOverdue = policy.giveUpAfter()
+                    .map(limit -> limit.toMillis() - info.oldestMillis())
+                    .orElse(Long.MAX_VALUE);
+            tickAfter(Math.clamp(untilOverdue, 0, Math.clamp(info.oldestMillis() / 10, 1000, SLOWEST_TICK_MILLIS)));
         }
+    }
+
+    private void tickAfter(long delayMillis) {
+        if (nextTick != null) {
+            nextTick.cancel();
+        }
+        nextTick = CurrentTurn.get().schedule(this, Instant.ofEpochMilli(millis() + delayMillis), QueueSteps::tick);
+        ticksQuickly = delayMillis <= TICK_MILLIS;
     }
 
     private List<Job> handOut(long worker, int most) {
@@ -275,9 +308,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     /** The head must have left its table. */
     private void answer(long number, Head head, Outcome outcome) {
-        Place place = new Place(head.lane(), number);
-        Call call = Objects.requireNonNull(calls.get(place));
-        calls.remove(place);
+
+        Call call = Objects.requireNonNull(calls.get(number));
+        calls.remove(number);
         messages.remove(number);
         waitingCalls--;
         boolean mayHaveRun = head.mayHaveRun() || call.cluster != ServiceProgram.cluster();
@@ -290,8 +323,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                                         && failure.certainty() == Outcome.Certainty.NOT_RUN
                                 ? failure.asUnknown()
                                 : outcome);
-        firstOf(head.lane())
-                .forEach(next -> makeReady(next.key().number, Head.of(head.lane(), next.value().sinceMillis)));
+        Next next = nexts.get(number);
+        if (next == null) {
+            lastInLane.remove(head.lane());
+        } else {
+            nexts.remove(number);
+            makeReady(next.number, Head.of(head.lane(), next.sinceMillis));
+        }
     }
 
     private void makeReady(long number, Head head) {
@@ -323,11 +361,6 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         return policy.giveUpAfter().isPresent()
                 ? now().toEpochMilli()
                 : ServiceProgram.scope().delivery().timeMillis();
-    }
-
-    private List<Table.Row<Place, Call>> firstOf(String lane) {
-        return calls.read(calls.range(new Place(lane, 0), new Place(lane, Long.MAX_VALUE)), 1)
-                .rows();
     }
 
     private static List<Table.Row<Long, Head>> first(Table<Long, Head> heads, int most) {

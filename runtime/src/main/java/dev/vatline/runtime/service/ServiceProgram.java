@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,8 +39,8 @@ public final class ServiceProgram {
         void isNeeded(String service, int kernel);
     }
 
-    /** A service that has not ticked for this long has moved or ended. */
-    private static final long FRESH_MILLIS = 3000;
+    /** A service that has not ticked for this long has been away, and finished its calls there. */
+    private static final long FRESH_MILLIS = 30_000;
 
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
     private static final Map<String, Class<?>> CLASSES = Stream.of(CallQueue.class, Lane.class, Desk.class)
@@ -58,7 +59,16 @@ public final class ServiceProgram {
 
     private record Running(ServiceProgram program, TurnScope scope) {}
 
-    private record Heard(ServiceInfo info, long root, long atMillis) {}
+    private record Heard(ServiceInfo info, long root, long atMillis) {
+        Unanswered asOf(long nowMillis) {
+            return new Unanswered(
+                    info.name(),
+                    true,
+                    info.waiting(),
+                    info.oldestMillis() + Math.max(0, nowMillis - atMillis),
+                    info.trouble());
+        }
+    }
 
     private final long cluster;
     private final Posting posting;
@@ -92,12 +102,9 @@ public final class ServiceProgram {
                 .call(() -> new TurnRunner(scope, CODE).run(directories));
     }
 
-    public List<Unanswered> unanswered(long nowMillis) {
-        busy.values().removeIf(heard -> nowMillis - heard.atMillis > FRESH_MILLIS);
-        return busy.values().stream()
-                .map(Heard::info)
-                .map(it -> new Unanswered(it.name(), true, it.waiting(), it.oldestMillis(), it.trouble()))
-                .toList();
+    public List<Unanswered> unanswered(long nowMillis, LongPredicate isHere) {
+        busy.values().removeIf(heard -> nowMillis - heard.atMillis > FRESH_MILLIS || !isHere.test(heard.root));
+        return busy.values().stream().map(heard -> heard.asOf(nowMillis)).toList();
     }
 
     /** For a host: a service in its own kernel that has calls. Finding it so needs no other kernel, which may be out of reach. */

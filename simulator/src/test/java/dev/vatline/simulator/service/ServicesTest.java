@@ -168,7 +168,7 @@ class ServicesTest {
         assertThat(failureOf(behind)).isEqualTo("NOT_RUN ServiceGaveUp");
 
         lane("a").note("nobody waits for this");
-        world.settle();
+        world.run(SECOND.multipliedBy(6));
         assertThat(world.census().failures()).isOne();
     }
 
@@ -220,6 +220,8 @@ class ServicesTest {
                 .asString()
                 .matches(
                         "calls that the service screening has not answered: 1, the oldest for 1\\d s, because no worker takes its calls");
+        world.skip(Duration.ofHours(1));
+        world.settle();
         serve(world.client("east"), Promise::of);
         assertThat(client.await(result)).isEqualTo("a");
         world.run(SECOND);
@@ -284,6 +286,16 @@ class ServicesTest {
         assertThat(failureOf(result)).startsWith("UNKNOWN");
         assertThatThrownBy(() -> world.await(worker.ended())).hasCauseInstanceOf(Failure.class);
         assertThat(client.await(client.frontDesk().services())).isEmpty();
+    }
+
+    @Test
+    void statusForgetsAServiceThatHasEnded() {
+        world.createService(NAME, POLICY);
+        var _ = lane("a").check("a");
+        world.run(SECOND.multipliedBy(6));
+        assertThat(waitingWork()).hasSize(1);
+        client.await(client.end(NAME));
+        assertThat(waitingWork()).isEmpty();
     }
 
     @Test

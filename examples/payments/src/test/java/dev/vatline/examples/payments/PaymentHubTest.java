@@ -115,13 +115,14 @@ class PaymentHubTest {
     @Test
     void aScreenedPaymentWaitsForAWorkerAndIsRefundedIfItIsBlocked() {
         world.createService("screening", ServicePolicy.DEFAULT);
-        world.deploy("payments", CLASSES, List.of("screening"));
+        
         hub = client.create(
                 "screened",
                 Hub.class,
                 Blueprint.of(PaymentHub.class, "secret", "screening").fromProgram("payments"));
         hub.deposit(ANN, Money.parse("EUR 10"));
-        Promise<Hub.Payment> first = pay(0);
+        assertThat(client.await(pay(9)).status()).as("beyond its reach").isEqualTo(Hub.Status.PENDING);
+world.deploy("payments", CLASSES, List.of("screening")); Promise<Hub.Payment> first = pay(0);
         assertThatThrownBy(() -> client.await(hub.approve("p0"))).hasMessageContaining("no payment p0 is pending");
 
         Set<String> blocked = new HashSet<>();
@@ -129,7 +130,7 @@ class PaymentHubTest {
         assertThat(client.await(first).status()).isEqualTo(Hub.Status.SETTLED);
         blocked.add(BOB.toString());
         assertThat(client.await(pay(1)).status()).isEqualTo(Hub.Status.REJECTED);
-        assertThat(client.await(hub.balance(ANN))).isEqualTo(Money.parse("EUR 8.75"));
+        assertThat(client.await(hub.balance(ANN))).isEqualTo(Money.parse("EUR 7.50"));
         world.await(worker.stop());
     }
 

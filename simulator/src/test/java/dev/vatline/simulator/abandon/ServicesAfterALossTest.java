@@ -1,0 +1,55 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.values.service.ServicePolicy;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ServicesAfterALossTest {
+    interface Echo extends Remote {
+        Promise<String> echo(String text);
+    }
+
+    private final Site site = Site.small();
+    private final Client client = site.client;
+
+    @Test
+    void aServiceOutlivesItsNamesShardAndALostOnesCallsAreUnknown() {
+        String survivor = site.nameInShard(2);
+        String lost = site.nameInShard(0);
+        Promise<String> kept = callNew(survivor, "west");
+        Promise<String> gone = callNew(lost, "south");
+        site.world.settle();
+        site.abandonTheSouth();
+
+        assertThatThrownBy(() -> client.await(gone)).hasMessageContainingAll("Abandoned", "outcome unknown");
+        assertThat(client.await(client.frontDesk().services())).containsExactly(survivor);
+        client.serve(survivor, Echo.class, Promise::of);
+        assertThat(client.await(kept)).isEqualTo("early");
+        assertThat(client.await(client.lookup(survivor, Echo.class).echo("late")))
+                .isEqualTo("late");
+    }
+
+    @Test
+    void aCallThatWasAcceptedInTheLostKernelBeforeAMoveIsNotSaidNotToHaveRun() {
+        String name = site.nameInShard(0);
+        Promise<String> result = callNew(name, "south");
+        site.world.settle();
+        site.move(name, 1);
+        site.abandonTheSouth();
+
+        client.serve(name, Echo.class, Promise::of);
+        assertThat(client.await(client.lookup(name, Echo.class).echo("late"))).isEqualTo("late");
+        assertThatThrownBy(() -> client.await(result)).hasMessageContaining("outcome unknown");
+    }
+
+    private Promise<String> callNew(String name, String region) {
+        client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of(region)));
+        return client.await(client.lookup(name, Echo.class)).echo("early");
+    }
+}
