@@ -337,6 +337,20 @@ class ClocksTest {
     }
 
     @Test
+    void twoMachinesThatSleptTogetherKeepTheirTimeUntilTheirClocksAreSet() {
+        start(threeNodes());
+        world.run(Duration.ofSeconds(11));
+        world.node("east-2").setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(30));
+        assertOnTime();
+
+        world.nodes().forEach(node -> node.setClockError(TWO_DAYS));
+        world.run(Duration.ofSeconds(11));
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
+    @Test
     void theOnlyNodeOfAClusterBelievesOnlyAJumpThatLasts() {
         start(threeNodes().nodesPerRegion(1).replicas(1));
         SimulatedNode only = world.node("east-0");
