@@ -41,6 +41,8 @@ public final class Relay {
     /** Attempts calls at a service's endpoint. Neither they nor their answers have references. */
     public interface Poster {
         /**
+         * Starts an attempt, and never blocks.
+         *
          * @param done takes the outcome on any thread, and whether that is final
          * @return what cancels the attempt
          */

@@ -205,7 +205,8 @@ public final class Worker {
         Set<Held> all = new HashSet<>();
         for (var rest = new ArrayDeque<>(references); !rest.isEmpty(); ) {
             Held held = rest.remove();
-            if (all.add(held) && held.outcome() instanceof Outcome settled) {
+            Outcome settled = held.outcome();
+            if (all.add(held) && settled != null) {
                 bytes += settled.sizeBytes();
                 rest.addAll(held.inside);
             }

@@ -117,17 +117,19 @@ public final class OutsideProcess {
     }
 
     private static void listen(Path record, int port) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0, "/", exchange -> {
-            JsonNode call =
-                    JsonMapper.shared().readTree(exchange.getRequestBody()).required("arguments");
-            String answer = stamp(
-                    record,
-                    call.get(0).asString(),
-                    call.get(1).asInt(),
-                    exchange.getRequestHeaders().getFirst("Idempotency-Key"));
-            exchange.sendResponseHeaders(200, 0);
-            JsonMapper.shared().writeValue(exchange.getResponseBody(), answer);
-        });
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", exchange -> {
+                    JsonNode call = JsonMapper.shared()
+                            .readTree(exchange.getRequestBody())
+                            .required("arguments");
+                    String answer = stamp(
+                            record,
+                            call.get(0).asString(),
+                            call.get(1).asInt(),
+                            exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+                    exchange.sendResponseHeaders(200, 0);
+                    JsonMapper.shared().writeValue(exchange.getResponseBody(), answer);
+                });
         server.setExecutor(Thread::startVirtualThread);
         server.start();
     }

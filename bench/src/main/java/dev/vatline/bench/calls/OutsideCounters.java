@@ -9,6 +9,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -88,15 +89,17 @@ final class OutsideCounters implements AutoCloseable {
 
     private ServicePolicy.Endpoint listen() throws IOException {
         System.setProperty("sun.net.httpserver.nodelay", "true");
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), POSTS, "/", exchange -> {
-            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            byte[] payload = Base64.getDecoder().decode(body.substring(body.indexOf('[') + 2, body.lastIndexOf('"')));
-            UUID key = UUID.fromString(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
-            byte[] answer = Long.toString(increment(key, payload)).getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(200, answer.length);
-            exchange.getResponseBody().write(answer);
-            exchange.close();
-        });
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), POSTS, "/", exchange -> {
+                    String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                    byte[] payload =
+                            Base64.getDecoder().decode(body.substring(body.indexOf('[') + 2, body.lastIndexOf('"')));
+                    UUID key = UUID.fromString(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+                    byte[] answer = Long.toString(increment(key, payload)).getBytes(StandardCharsets.UTF_8);
+                    exchange.sendResponseHeaders(200, answer.length);
+                    exchange.getResponseBody().write(answer);
+                    exchange.close();
+                });
         server.start();
         closers.add(() -> server.stop(0));
         return new ServicePolicy.Endpoint(

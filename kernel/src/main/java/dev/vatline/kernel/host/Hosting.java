@@ -48,6 +48,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -110,15 +111,12 @@ public final class Hosting {
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
+        LongPredicate isHere = object -> {
+            Export export = protocol.exports.find(object);
+            return export != null && protocol.exports.isHere(object) && vats.isOpen(export.vat());
+        };
         unanswered = () -> Stream.concat(
-                sessions.unanswered().stream(),
-                surroundings
-                        .unanswered(
-                                store.timeMillis(),
-                                object -> protocol.exports.find(object) instanceof Export export
-                                        && protocol.exports.isHere(object)
-                                        && vats.isOpen(export.vat()))
-                        .stream());
+                sessions.unanswered().stream(), surroundings.unanswered(store.timeMillis(), isHere).stream());
         requests = new Requests(
                 settings.caps(),
                 vats,
