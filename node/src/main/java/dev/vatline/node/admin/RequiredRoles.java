@@ -32,6 +32,7 @@ public final class RequiredRoles {
     private static Role of(Amendment amendment) {
         return switch (amendment) {
             case Amendment.Add _,
+                    Amendment.Zone _,
                     Amendment.Drain _,
                     Amendment.Replace _,
                     Amendment.Retire _,
