@@ -22,7 +22,7 @@ A node with an empty folder starts at its release's oldest version, since it may
 
 ## Adding a version
 
-[The made-up next release](../audit/next-release/version-5.patch) does each of these.
+The made-up next release, `audit/next-release/version-5.patch`, does each of these.
 
 1. Make `Versions.OF_RELEASE` the last release's newest and the new one.
 2. Give each new form a new tag, and always read both. Write it only from the new version on. That is `Store.version()` in a kernel, the connection's for a client, and otherwise the map's.
