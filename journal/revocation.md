@@ -47,4 +47,5 @@ A new client learns the removed names from a node, so it gave its token to a rem
 | Convert old tokens at their first use | A client cannot know that it has been converted, so a removed node could always ask for the token. |
 
 The token seeds an Ed25519 key, and its digest is that of the public key. So the map and the configuration keep their forms. A new prefix tells a client never to send it.
+In a fresh JVM with no cache, on a busy machine, the first check of a proof took 43 ms and the next two 7 and 4. The first key and signature took 108 ms, and later signatures 2 or 3.
 
