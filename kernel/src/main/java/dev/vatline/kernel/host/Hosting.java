@@ -11,6 +11,7 @@ import dev.vatline.kernel.move.Leaving;
 import dev.vatline.kernel.move.Moving;
 import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
+import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Claims;
@@ -47,6 +48,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -109,8 +111,12 @@ public final class Hosting {
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
-        unanswered = () ->
-                Stream.concat(sessions.unanswered().stream(), surroundings.unanswered(store.timeMillis()).stream());
+        LongPredicate isHere = object -> {
+            Export export = protocol.exports.find(object);
+            return export != null && protocol.exports.isHere(object) && vats.isOpen(export.vat());
+        };
+        unanswered = () -> Stream.concat(
+                sessions.unanswered().stream(), surroundings.unanswered(store.timeMillis(), isHere).stream());
         requests = new Requests(
                 settings.caps(),
                 vats,
