@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
@@ -96,6 +97,34 @@ class ImpliedRowsTest {
         script.client.tell(bob, "forget");
         script.settle();
         assertThat(answers).singleElement().isInstanceOf(Outcome.Failure.class);
+    }
+
+    @Test
+    void eachOfManyObjectsLivesUntilItsLastStepHasRunInAnotherKernel() {
+        long objects = script.rig.total(Census::objects);
+        script.on("make", play -> {
+            for (int count = 0; count < 5; count++) {
+                long object = play.makeObject();
+                for (long minutes = 1; minutes <= 2; minutes++) {
+                    play.act(new Act.Await(
+                            play.delivery.fresh(Names.Kind.RECORD),
+                            object,
+                            value("ring"),
+                            new long[0],
+                            1,
+                            play.delivery.timeMillis() + minutes * 60_000));
+                }
+            }
+        });
+        script.client.ask(ann, "make");
+        script.client.await(script.move(ann, 1, 0));
+
+        script.rig.clock.runFor(90_000);
+        assertThat(script.rig.total(Census::objects)).isEqualTo(objects + 5);
+        script.rig.clock.runFor(60_000);
+        assertThat(script.seen).hasSize(10);
+        assertThat(script.rig.total(Census::objects)).isEqualTo(objects);
+        script.client.await(script.move(ann, 0, 1));
     }
 
     private List<Key> keys(int kernel, Space space) {

@@ -1,5 +1,6 @@
 package dev.vatline.wire;
 
+import dev.vatline.base.Names;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +16,13 @@ public final class NameIndex {
     private @Nullable Map<Long, Integer> later;
     private int size;
 
+    /** Has a bit for each name's serial number, so that most searches for another name end at once. */
+    private long serials;
+
     public int indexOf(long name) {
+        if ((serials & bitOf(name)) == 0) {
+            return ABSENT;
+        }
         for (int i = 0; i < Math.min(size, SEARCHED_IN_LINE); i++) {
             if (names[i] == name) {
                 return i;
@@ -42,7 +49,12 @@ public final class NameIndex {
             names = Arrays.copyOf(names, Math.max(1, 2 * size));
         }
         names[size] = name;
+        serials |= bitOf(name);
         return size++;
+    }
+
+    private static long bitOf(long name) {
+        return 1L << (Names.serial(name) % Long.SIZE);
     }
 
     /** The names in order. No more may be added. */

@@ -23,9 +23,9 @@ class PeakCostTest {
         Counts after = peak.counts();
 
         assertThat(after.calls() - before.calls()).isGreaterThan(9_000);
-        assertAtMost(52, "lookups", before, after, Counts::lookups);
-        assertAtMost(0.5, "reads", before, after, Counts::reads);
-        assertAtMost(12, "writes", before, after, Counts::writes);
+        assertAtMost(34, "lookups", before, after, Counts::lookups);
+        assertAtMost(0.25, "reads", before, after, Counts::reads);
+        assertAtMost(6.1, "writes", before, after, Counts::writes);
     }
 
     private static void assertAtMost(
@@ -37,7 +37,15 @@ class PeakCostTest {
                         (double) (count - counter.apply(before).getOrDefault(space, 0L))
                                 / (double) (after.calls() - before.calls())));
         // These are once for each batch or packet, and here a batch holds only a call or two.
-        perCall.keySet().removeAll(EnumSet.of(Space.HEADER, Space.LINKS, Space.OUTBOXES, Space.ENTRY_COUNTS));
+        perCall.keySet()
+                .removeAll(EnumSet.of(
+                        Space.HEADER,
+                        Space.LINKS,
+                        Space.OUTBOXES,
+                        Space.ENTRY_COUNTS,
+                        Space.ARRIVALS,
+                        Space.LINGERING_SPANS,
+                        Space.SIZE_NOTES));
         perCall.values().removeIf(count -> count == 0);
         assertThat(perCall.values().stream().mapToDouble(count -> count).sum())
                 .as("%s %s", what, perCall)

@@ -141,7 +141,7 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
-        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists, protocol.exports);
+        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         vats.firstMail = lookahead::expect;
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(

@@ -63,12 +63,6 @@ public final class Exports {
         return name;
     }
 
-    /** An object's count, or zero if its row is not in memory. */
-    public long cachedCount(long object) {
-        Export export = exports.cached(object, 0);
-        return export == null ? 0 : export.count;
-    }
-
     /** Follows each change to an object's rows. */
     public void noteRow(long object, RowHistory before, @Nullable Value row) {
         RowHistory after = before.after(object, row);

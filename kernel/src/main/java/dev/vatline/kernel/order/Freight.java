@@ -53,10 +53,14 @@ public final class Freight {
     public static Outcome.@Nullable Failure check(
             Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
         Freight freight = new Freight(protocol, holder, mostBytes);
+        long lastResult = Names.NONE;
         for (int i = 0; i < acts.size() && freight.bytes <= mostBytes; i++) {
             switch (acts.get(i)) {
                 case Act.Send send -> {
-                    freight.addPath(send.target());
+                    if (send.target() != lastResult) {
+                        freight.addPath(send.target());
+                    }
+                    lastResult = send.result();
                     freight.addCopies(send.message().references());
                 }
                 case Act.Resolve resolve -> freight.addCopies(resolve.outcome().references());
@@ -86,7 +90,9 @@ public final class Freight {
     }
 
     private void addCopies(long[] references) {
-        if (references.length > 0) {
+        if (references.length == 1 && !Names.isPromise(references[0])) {
+            bytes += COPY_BYTES;
+        } else if (references.length > 0) {
             NameIndex seen = new NameIndex();
             Deque<long[]> pending = new ArrayDeque<>(1);
             for (long[] names = references; names != null && bytes <= mostBytes; names = pending.poll()) {

@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much each vat has saved, as counters that commit with the rows that they count.
+ * How much each vat has saved, as counters that commit with the rows that they count. {@link StepCounts} are stored with them.
  *
  * <p>An object's row is often written without reading the old one, which leaves it unknown whether the row is new. So one
  * key in {@link #SAMPLE}, chosen by its hash, is always read. After a write that was not, the vat's rows are estimated from

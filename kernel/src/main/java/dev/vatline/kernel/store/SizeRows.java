@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,17 +27,24 @@ final class SizeRows {
         long sampledRows;
         long sampledBytes;
         boolean isEstimate;
+
+        /** Pairs of an object and its {@linkplain StepCounts steps}. */
+        long[] steps = {};
+
         private boolean isChanged;
         private boolean isNewerThanRow;
 
         boolean isZero() {
-            return (objects | references | continuations | rows | sampledRows) == 0;
+            return (objects | references | continuations | rows | sampledRows | steps.length) == 0;
         }
 
         void write(Encoder out) {
             out.number(objects).number(references).number(continuations).number(bytes);
             out.number(rows).number(rowBytes).number(sampledRows).number(sampledBytes);
-            out.flag(isEstimate);
+            out.number((long) steps.length + (isEstimate ? 1 : 0));
+            for (long number : steps) {
+                out.name(number);
+            }
         }
 
         static Counts read(Decoder in) {
@@ -49,7 +57,10 @@ final class SizeRows {
             counts.rowBytes = in.number();
             counts.sampledRows = in.number();
             counts.sampledBytes = in.number();
-            counts.isEstimate = in.flag();
+            int lengthAndFlag = in.count();
+            counts.isEstimate = lengthAndFlag % 2 == 1;
+            counts.steps = new long[lengthAndFlag / 2 * 2];
+            Arrays.setAll(counts.steps, _ -> in.name());
             return counts;
         }
     }

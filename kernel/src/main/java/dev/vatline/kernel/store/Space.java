@@ -31,7 +31,7 @@ public enum Space {
     OBSTACLES(8),
     /** (ticket, 0): a seam. */
     SEAMS(9),
-    /** (holder, name): a c-list entry. */
+    /** (holder, name): a c-list entry, unless the step that awaits it implies it. */
     ENTRIES(10),
     /** (ticket, 0): who waits for its answer. */
     TICKETS(11),
@@ -45,7 +45,7 @@ public enum Space {
     HELD(15),
     /** (roster, ticket): a place's watchers after its first. */
     WATCHERS(16),
-    /** (object or resolver, 0): its vat and its count. */
+    /** (object or resolver, 0): its vat and its count. A place can imply its resolver's. */
     EXPORTS(17),
     /** (vat, 0): a vat or a session. */
     VATS(18),
@@ -101,7 +101,7 @@ public enum Space {
     STALLED_PROMISES(43),
     /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
     GAPS(44),
-    /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
+    /** (vat, 0): how much it has saved. See {@link SavedSizes} and {@link StepCounts}. */
     SAVED_SIZES(47),
     /** (kernel, 0): an abandoned kernel, and whether frames still wait for its lost ones. */
     ABANDONED(48),

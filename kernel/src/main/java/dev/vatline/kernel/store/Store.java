@@ -52,6 +52,7 @@ public final class Store {
     private final Encoder encoder = new Encoder(1024);
     private int version = Versions.OF_RELEASE.oldest();
     private long nextSerial = Names.FIRST_SERIAL;
+    private long flushedSerial = Names.SERIALS;
     private long timeMillis;
     private long openedMillis = Long.MAX_VALUE;
     private long foundMillis;
@@ -172,6 +173,16 @@ public final class Store {
         return nextSerial - serials;
     }
 
+    /** Whether a key has a name that was made since the last flush, so that any row of it is still in memory. */
+    boolean isNewSinceFlush(Space space, long major, long minor) {
+        long name = switch (space) {
+            case PLACES, EXPORTS, TICKETS -> major;
+            case ENTRIES, STATES, CONTINUATIONS -> minor;
+            default -> Names.NONE;
+        };
+        return Names.maker(name) == kernel && Names.serial(name) >= flushedSerial && Names.serial(name) < nextSerial;
+    }
+
     public long nextSerial() {
         return nextSerial;
     }
@@ -265,6 +276,7 @@ public final class Store {
             }
             rows.put(HEADER_KEY, encoder.finish());
         }
+        flushedSerial = nextSerial;
         changes = 0;
         handledBytes = 0;
         loadedBytes = 0;

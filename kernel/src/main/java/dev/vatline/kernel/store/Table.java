@@ -300,7 +300,9 @@ public final class Table<V> {
         if (slot != null) {
             return slot.value == null ? null : slot;
         }
-        boolean isAbsent = cachedSize == size || (evictedKeys != null && !evictedKeys.mayContain(major, minor));
+        boolean isAbsent = cachedSize == size
+                || store.isNewSinceFlush(space, major, minor)
+                || (evictedKeys != null && !evictedKeys.mayContain(major, minor));
         return isAbsent ? null : load(major, minor);
     }
 

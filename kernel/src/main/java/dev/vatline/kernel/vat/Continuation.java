@@ -24,6 +24,7 @@ public final class Continuation {
     private static final int IS_CALL = 1;
     private static final int IMPLIES_ENTRY = 2;
     private static final int HAS_MOVED = 4;
+    private static final int SHARES_HOLD = 8;
 
     public final long object;
     public Value message;
@@ -47,6 +48,9 @@ public final class Continuation {
 
     /** Whether it has come from another kernel with such a promise. */
     boolean hasMoved;
+
+    /** Whether it is among those that keep its object alive {@linkplain dev.vatline.kernel.store.StepCounts together}. */
+    boolean sharesHold;
 
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     public int connection = NO_CONNECTION;
@@ -105,7 +109,10 @@ public final class Continuation {
         (chain == null ? message : Value.EMPTY).write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
         out.optional(trace, Trace::write)
-                .tag((isCall ? IS_CALL : 0) | (impliesEntry ? IMPLIES_ENTRY : 0) | (hasMoved ? HAS_MOVED : 0))
+                .tag((isCall ? IS_CALL : 0)
+                        | (impliesEntry ? IMPLIES_ENTRY : 0)
+                        | (hasMoved ? HAS_MOVED : 0)
+                        | (sharesHold ? SHARES_HOLD : 0))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
@@ -121,11 +128,12 @@ public final class Continuation {
         long[] promises = in.names();
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
-        int flags = in.below(2 * HAS_MOVED);
+        int flags = in.below(2 * SHARES_HOLD);
         Continuation continuation =
                 new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
         continuation.hasMoved = (flags & HAS_MOVED) != 0;
+        continuation.sharesHold = (flags & SHARES_HOLD) != 0;
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();

@@ -16,6 +16,7 @@ import dev.vatline.kernel.order.UnseenResults;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.StepCounts;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Act;
@@ -42,6 +43,7 @@ public final class Continuations {
     private final UnseenResults unseen;
     private final Connections connections;
     private final Table<Continuation> continuations;
+    private final StepCounts sharedHolds;
     private final Table<Boolean> dueOnArrival;
     private final Rosters<Entry.Waiter> waiters;
 
@@ -56,6 +58,7 @@ public final class Continuations {
         this.transit = protocol.transit;
         this.unseen = protocol.unseen;
         this.connections = protocol.connections;
+        sharedHolds = new StepCounts(store);
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         connections.cutListener = new CutWaits(continuations, connections, sending, vats);
         dueOnArrival = store.table(Space.DUE_ON_ARRIVAL, (always, out) -> out.flag(always), Decoder::flag);
@@ -111,7 +114,10 @@ public final class Continuations {
     public void keep(long vat, long id, Continuation continuation) {
         continuation.sinceMillis = homes.timeOf(vat, store.timeMillis());
         continuations.add(vat, id, continuation);
-        exports.hold(continuation.object, 1);
+        continuation.sharesHold = sharedHolds.hasRoom(vat, continuation.object);
+        if (!continuation.sharesHold || sharedHolds.add(vat, continuation.object, 1) == 1) {
+            exports.hold(continuation.object, 1);
+        }
         if (continuation.impliesEntry) {
             clists.countImplied(1);
             for (long name : continuation.message.references()) {
@@ -149,7 +155,8 @@ public final class Continuations {
     public void putCopy(long vat, long id, byte @Nullable [] row) {
         Continuation copy = row == null ? null : Decoder.whole(row, Continuation::read);
         Continuation old = copy == null ? continuations.remove(vat, id) : continuations.put(vat, id, copy);
-        clists.countImplied(impliedBy(copy) - impliedBy(old));
+        countCopy(vat, copy, 1);
+        countCopy(vat, old, -1);
         if (copy != null) {
             copy.hasMoved = copy.impliesEntry;
         }
@@ -173,7 +180,8 @@ public final class Continuations {
     /** Acts on the alarm of a continuation whose vat runs here. */
     public void ring(Alarms.Alarm alarm) {
         long vat = alarm.vat();
-        boolean isLifetime = Names.isSystemVat(vat) || vats.edit(vat).isSession;
+        Vat owner = vats.edit(vat);
+        boolean isLifetime = Names.isSystemVat(vat) || owner.isSession;
         Continuation timer = isLifetime || homes.hasMoved(vat) ? continuations.peek(vat, alarm.id()) : null;
         boolean isPutOff = timer != null
                 && timer.deadlineMillis != Act.Await.NEVER
@@ -181,7 +189,7 @@ public final class Continuations {
                         ? prolong(vat, alarm.id(), timer)
                         : alarms.keepIfTied(timer.deadlineMillis, timer.sinceMillis, alarm));
         if (!isPutOff) {
-            vats.post(vat, new Mail.Due(alarm.id()));
+            vats.post(owner, new Mail.Due(alarm.id()));
         }
     }
 
@@ -273,7 +281,9 @@ public final class Continuations {
         }
         clists.unmention(vat, continuation.message.references());
         clists.unmention(vat, continuation.promises);
-        exports.release(continuation.object, 1);
+        if (!continuation.sharesHold || sharedHolds.add(vat, continuation.object, -1) == 0) {
+            exports.release(continuation.object, 1);
+        }
         stopWaiting(vat, id, continuation);
         return continuation;
     }
@@ -291,8 +301,13 @@ public final class Continuations {
         return continuations.minors(vat, 0, limit);
     }
 
-    private static int impliedBy(@Nullable Continuation step) {
-        return step != null && step.impliesEntry ? 1 : 0;
+    private void countCopy(long vat, @Nullable Continuation step, int change) {
+        if (step != null && step.impliesEntry) {
+            clists.countImplied(change);
+        }
+        if (step != null && step.sharesHold) {
+            var _ = sharedHolds.add(vat, step.object, change);
+        }
     }
 
     private static Map<Long, Integer> count(long[] names) {

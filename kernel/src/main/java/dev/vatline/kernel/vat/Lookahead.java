@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
-import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public final class Lookahead {
     private final Heap heap;
     private final Continuations continuations;
     private final CLists clists;
-    private final Exports exports;
+
     private final long[] owners = new long[MOST_MAIL + CALLS];
     private final @Nullable Object[] reached = new Object[owners.length];
     private int count;
@@ -34,12 +33,11 @@ public final class Lookahead {
     @SuppressWarnings("UnusedVariable")
     private long sizes;
 
-    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists, Exports exports) {
+    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists) {
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
         this.clists = clists;
-        this.exports = exports;
     }
 
     /** Notes the first mail of a vat that had none. */
@@ -84,7 +82,8 @@ public final class Lookahead {
         } else if (last instanceof Mail.Delivery delivery) {
             return heap.cachedState(vat, delivery.call().target());
         } else if (last instanceof Mail.Told told) {
-            return clists.cached(vat, told.promise());
+            Continuation sole = continuations.cached(vat, ImpliedEntries.stepOf(told.promise()));
+            return sole != null ? sole : clists.cached(vat, told.promise());
         } else if (last instanceof Mail.Due due) {
             return continuations.cached(vat, due.continuation());
         } else if (last instanceof Entry entry && entry.isUnresolved()) {
@@ -92,7 +91,7 @@ public final class Lookahead {
         } else if (last instanceof Entry.Waiter waiter) {
             return continuations.cached(vat, waiter.continuation());
         } else if (last instanceof Continuation step) {
-            sizes += exports.cachedCount(step.object) + step.promises.length + step.message.sizeBytes();
+            sizes += (long) step.promises.length + step.message.sizeBytes();
             return heap.cachedState(vat, step.object);
         }
         return null;

@@ -40,9 +40,12 @@ public final class VatTally {
             long vat = tally.vatOf(owner, Names.isHost(owner) ? Names.systemVat(Names.maker(owner)) : owner);
             tally.mention(vat, owner, Value.read(in).references());
         });
+        Set<Key> sharedHolds = new HashSet<>();
         Space.CONTINUATIONS.forEach(rows, (key, in) -> {
             Continuation continuation = Continuation.read(in);
-            tally.hold(continuation.object, 1);
+            if (!continuation.sharesHold || sharedHolds.add(new Key(key.major(), continuation.object))) {
+                tally.hold(continuation.object, 1);
+            }
             tally.mention(key.major(), Names.NONE, continuation.message.references());
             tally.mention(key.major(), Names.NONE, continuation.promises);
             tally.carry(continuation.rest());

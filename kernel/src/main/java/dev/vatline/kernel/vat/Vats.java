@@ -181,8 +181,8 @@ public final class Vats implements Mailboxes {
 
     @Override
     public void notice(long id, long name) {
-        if (isOpen(id)) {
-            Vat vat = edit(id);
+        Vat vat = editIfHere(id);
+        if (vat != null && !vat.isEnding) {
             notices.push(id, vat.notices, name);
             wake(vat);
         }
