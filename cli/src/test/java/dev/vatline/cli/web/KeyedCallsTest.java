@@ -84,7 +84,7 @@ class KeyedCallsTest {
                 client.release(each.getValue());
                 boolean isRepeat = answer.equals(answers.put(each.getKey(), answer));
                 int ageHours = hour - sinceHours.getOrDefault(each.getKey(), -100);
-                if (ageHours < 24 || ageHours > 25) {
+                if (ageHours < 24 || ageHours > 27) {
                     assertThat(isRepeat).as("after %d hours", ageHours).isEqualTo(ageHours < 24);
                 }
                 if (!isRepeat || !isPost) {
@@ -103,7 +103,7 @@ class KeyedCallsTest {
             hour += hours;
         }
         client.close();
-        world.skip(Duration.ofHours(26));
+        world.skip(Duration.ofHours(28));
         world.assertTablesEmpty();
     }
 

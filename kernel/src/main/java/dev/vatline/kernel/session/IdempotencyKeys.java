@@ -16,6 +16,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A session's idempotency keys. Each is kept for a lifetime after its result has settled, or after its last repeat if that was later. */
@@ -29,17 +30,22 @@ public final class IdempotencyKeys {
                     + " or an earlier release saved the key",
             "kernel");
 
-    private final KeyExpiry expiry;
+    private final LongFunction<KeySweep> sweeps;
     private final WaitingKeys waiting;
     private final Heap heap;
     private final Sending sending;
     private final CLists clists;
     private final Continuations continuations;
     private final Store store;
+    private long begun;
 
     public IdempotencyKeys(
             Store store, Leaps leaps, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
-        expiry = new KeyExpiry(store, leaps, heap, continuations, settings.idempotencyMillis());
+        long lifetimeMillis = settings.idempotencyMillis();
+        sweeps = session -> new KeySweep(
+                new SweptKeys(store, leaps, heap, continuations, lifetimeMillis, session),
+                store.timeMillis(),
+                lifetimeMillis);
         waiting = new WaitingKeys(heap, protocol);
         this.heap = heap;
         sending = protocol.sending;
@@ -96,7 +102,7 @@ public final class IdempotencyKeys {
         if (step.message.references().length > 0) {
             waiting.resume(session, step.message);
         } else if (message[0] == SessionRows.SWEEP) {
-            expiry.resume(session, message);
+            sweeps.apply(session).step();
         } else {
             // Before format 4 each key had a timer too. When that rings, its key begins a last lifetime in today's
             // form.
@@ -140,6 +146,6 @@ public final class IdempotencyKeys {
                 session,
                 key,
                 new SavedKey(saved.incarnation(), saved.fingerprint(), result, store.timeMillis()).toRow());
-        expiry.begin(session);
+        sweeps.apply(session).keyBegan(++begun);
     }
 }

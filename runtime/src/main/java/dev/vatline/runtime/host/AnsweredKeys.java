@@ -10,11 +10,12 @@ import dev.vatline.wire.session.Fingerprint;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A host's idempotency keys whose calls have ended with plain values. Each is one small row, and one step goes over them all in {@linkplain KeySweep passes}. */
-record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements Steps.OfAnsweredKeys {
-    /** Of a row that is there while the host has that step. It is empty if no key has come since the last pass began. No holder has this name. */
+record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements Steps.OfAnsweredKeys, KeySweep.Keys {
+    /** Of the sweep's row, which comes first. No holder has this name. */
     private static final KeyedCalls.Key SWEEPING = new KeyedCalls.Key("", "");
 
     /** @param digestHash of the request's first digest */
@@ -43,42 +44,54 @@ record AnsweredKeys(Table<KeyedCalls.Key, byte[]> rows, Hosts hosts) implements 
                         .number(hash(digests.getFirst()))
                         .bytes(result)
                         .finish());
-        byte[] state = rows.get(SWEEPING);
-        if (state == null) {
-            hosts.after(hosts.keyLifetime()).startKeySweep();
-        }
-        if (state == null || state.length == 0) {
-            rows.put(SWEEPING, new byte[1]);
-        }
+        sweep().keyBegan(hosts.uniqueId());
     }
 
     @Override
-    public void startKeySweep() {
-        rows.put(SWEEPING, new byte[0]);
-        sweepKeys(rows.range(new KeyedCalls.Key("", "\0"), null), KeySweep.START);
+    public void sweepKeys() {
+        sweep().step();
     }
 
     @Override
-    public void sweepKeys(Cursor rest, KeySweep soFar) {
-        long lifetimeMillis = hosts.keyLifetime().toMillis();
-        Table.Page<KeyedCalls.Key, byte[]> page = rows.read(rest, KeySweep.PAGE_KEYS);
-        KeySweep sweep = soFar;
-        for (Table.Row<KeyedCalls.Key, byte[]> row : page.rows()) {
-            long sinceMillis = Answer.read(row.value()).sinceMillis;
-            if (hosts.scope().delivery().hasElapsed(sinceMillis, lifetimeMillis)) {
-                rows.remove(row.key());
-            } else {
-                sweep = sweep.leaving(sinceMillis);
-            }
-        }
-        if (page.hasMore()) {
-            hosts.after(Duration.ZERO).sweepKeys(page.rest(), sweep);
-        } else if (sweep.hasLeftNone() && rows.getOrDefault(SWEEPING, new byte[0]).length == 0) {
+    public byte @Nullable [] progress() {
+        return rows.get(SWEEPING);
+    }
+
+    @Override
+    public void saveProgress(byte @Nullable [] progress) {
+        if (progress == null) {
             rows.remove(SWEEPING);
         } else {
-            hosts.after(Duration.ofMillis(sweep.pauseMillis(hosts.now().toEpochMilli(), lifetimeMillis)))
-                    .startKeySweep();
+            rows.put(SWEEPING, progress);
         }
+    }
+
+    @Override
+    public void saveStep(long afterMillis) {
+        hosts.after(Duration.ofMillis(afterMillis)).sweepKeys();
+    }
+
+    @Override
+    public byte @Nullable [] sweepPage(byte[] from, LongConsumer left) {
+        Cursor all = rows.range(new KeyedCalls.Key("", "\0"), null);
+        Table.Page<KeyedCalls.Key, byte[]> page =
+                rows.read(from.length == 0 ? all : new Cursor(from, all.to(), false), KeySweep.PAGE_KEYS);
+        for (Table.Row<KeyedCalls.Key, byte[]> row : page.rows()) {
+            long sinceMillis = Answer.read(row.value()).sinceMillis;
+            if (hosts.scope()
+                    .delivery()
+                    .hasElapsed(sinceMillis, hosts.keyLifetime().toMillis())) {
+                rows.remove(row.key());
+            } else {
+                left.accept(sinceMillis);
+            }
+        }
+        return page.hasMore() ? page.rest().from() : null;
+    }
+
+    private KeySweep sweep() {
+        return new KeySweep(
+                this, hosts.now().toEpochMilli(), hosts.keyLifetime().toMillis());
     }
 
     private static long hash(String digest) {

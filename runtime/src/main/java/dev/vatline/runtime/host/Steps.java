@@ -1,10 +1,8 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.kernel.session.KeySweep;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
@@ -105,9 +103,8 @@ interface Steps {
     }
 
     interface OfAnsweredKeys {
-        void startKeySweep();
 
-        void sweepKeys(Cursor rest, KeySweep soFar);
+        void sweepKeys();
     }
 
     interface OfKeyedCalls {
