@@ -547,6 +547,9 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 ## Faults that no longer delay a commit
 
 `FailoverTest.aLeaderWhoseDiskStallsHandsOver` took its commit for the sign of the handover. The commit must now come within 0.1 s, and the handover within the same 2 s as before.
+
+`LostKernelsAblationTest.aCallThatRunsBehindALostOneIsCaught` searched about 180 ordinary seeds, and lost its lucky one when two faults joined the list. It now runs longer programs with no
+fault but the loss, where 6 of 100 seeds catch the mutant. It also demands that the same seed passes without it.
 ## Confirming the time
 
 | Test | Change |

@@ -1,5 +1,7 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.oracle.program.Temperament;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.oracle.Ablation;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Runs that lose kernels still check the order, although some calls may be missing. */
 class LostKernelsAblationTest {
     private static final String ORDER = "dev.vatline.kernel.order.";
-    private static final int SEEDS = 3000;
+    private static final int SEEDS = 400;
     private static final int SPREAD_SEEDS = 60;
 
     /** Runs a seed inside a copy of the project. */
@@ -22,6 +24,15 @@ class LostKernelsAblationTest {
         @Override
         public String apply(long seed) {
             return RandomRun.of(Setting.abandoningSpread(seed)).symptom();
+        }
+    }
+
+    /** Runs a seed's programs while kernels are abandoned, with no other fault. */
+    public static final class LossSymptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            Temperament busy = Temperament.of(seed).withPace(40, 300);
+            return RandomRun.of(new Setting(seed, 3, 1, 1, 6, 0, Set.of(), Set.of(Chore.ABANDON), busy, false)).symptom();
         }
     }
 
@@ -40,8 +51,10 @@ class LostKernelsAblationTest {
                                 MethodTypeDesc.ofDescriptor("(Ldev/vatline/kernel/order/Handle;)V"))
                         .return_());
 
-        assertThat(symptoms(renewsAtOnce).anyMatch(it -> it.startsWith("ORDER")))
-                .isTrue();
+        LongFunction<String> symptom = renewsAtOnce.copyOf(LossSymptom.class);
+        var seed = LongStream.rangeClosed(1, SEEDS).filter(each -> symptom.apply(each).startsWith("ORDER")).findFirst();
+        assertThat(seed).isPresent();
+        assertThat(new LossSymptom().apply(seed.getAsLong())).isEmpty();
     }
 
     @Test
@@ -54,15 +67,5 @@ class LostKernelsAblationTest {
 
         assertThat(LongStream.rangeClosed(1, SPREAD_SEEDS).mapToObj(symptom).anyMatch(it -> it.contains("took back")))
                 .isTrue();
-    }
-
-    private static Stream<String> symptoms(Ablation ablation) throws ReflectiveOperationException {
-        LongFunction<String> symptom = ablation.copyOf(RandomRunsTest.Symptom.class);
-        return LongStream.rangeClosed(1, SEEDS)
-                .filter(seed -> {
-                    Setting setting = Setting.of(seed, OptionalInt.empty());
-                    return setting.chores().contains(Chore.ABANDON) && setting.replicas() == 1;
-                })
-                .mapToObj(symptom);
     }
 }
