@@ -22,6 +22,9 @@ public final class ReleaseSender {
     /** A follower has lagged when it has not synced a batch this many ticks after the commit. */
     private static final int LAG_TICKS = 2;
 
+    /** A follower saves its packets a round trip between regions, which a slow sync takes away again. */
+    private static final long SLOW_SYNC_MILLIS = 60;
+
     private static final int MESSAGE_BYTES = 256 << 10;
 
     /** Packets of one batch for one follower. */
@@ -66,6 +69,7 @@ public final class ReleaseSender {
             for (FollowerProgress follower : leader.followers()) {
                 if (!desired.areApart(follower.member(), destination)
                         && follower.steadyTicks() > 0
+                        && !hasSlowDisk(follower)
                         && isMajorityWith(follower.member())) {
                     return follower.member();
                 }
@@ -126,6 +130,10 @@ public final class ReleaseSender {
             return hasLagged;
         });
         due.forEach(Runnable::run);
+    }
+
+    private boolean hasSlowDisk(FollowerProgress follower) {
+        return follower.readiness().syncMillis() > SLOW_SYNC_MILLIS + disk.writeNanos() / 1_000_000;
     }
 
     /** Two copies prove a commit only while those two are a majority. */

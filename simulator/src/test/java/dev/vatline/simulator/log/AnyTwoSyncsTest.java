@@ -1,5 +1,6 @@
 package dev.vatline.simulator.log;
 
+import dev.vatline.log.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.LogTuning;
@@ -90,6 +91,18 @@ final class AnyTwoSyncsTest {
         group.machine(0).disk.delaySyncs(SLOW_NANOS);
         assertThat(group.commit(20)).isLessThan(150);
         assertThat(group.ledger.releasedElsewhere).isGreaterThan(5);
+    }
+
+    @Test
+    void aFollowerWithASlowDiskIsGivenNoPacketsToRelease() {
+        Group group = inRegions("east", "west", "south");
+        group.machine(1).disk.delaySyncs(SLOW_NANOS);
+        group.commit(50);
+        for (int batch = 0; batch < 200; batch++) {
+            group.commit(1);
+            assertThat(group.leader().leadership.releaserFor(1)).isEqualTo(Replica.NOBODY);
+            assertThat(group.leader().leadership.releaserFor(2)).isEqualTo(2);
+        }
     }
 
     @Test
