@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Starts a port's handshakes one at a time, and rests for as long as they took. So a storm of them gets about
+ * Starts a port's handshakes one at a time. On a small machine it rests for as long as they took, so a storm of them gets about
  * half a core. Among equals the newest goes first, since the oldest is about to be given up. It belongs to its loop.
  */
 public final class HandshakeQueue {
@@ -16,12 +16,16 @@ public final class HandshakeQueue {
     /** A timer can be late by longer than one handshake takes, so rests are saved up. */
     private static final long SHORTEST_REST_NANOS = 3_000_000;
 
+    private static final int AMPLE_CORES = 4;
+
     private final Loop loop;
+    private final boolean rests;
     private final Map<Precedence, SequencedSet<Runnable>> waiting = new EnumMap<>(Precedence.class);
     private long owedNanos;
     private boolean isActive;
 
-    public HandshakeQueue(Loop loop) {
+    public HandshakeQueue(Loop loop, double cores) {
+        rests = cores < AMPLE_CORES;
         this.loop = loop;
     }
 
@@ -52,7 +56,7 @@ public final class HandshakeQueue {
     }
 
     private void restAfter(long workNanos) {
-        owedNanos += workNanos;
+        owedNanos += rests ? workNanos : 0;
         if (owedNanos < SHORTEST_REST_NANOS) {
             loop.execute(this::startNext);
         } else {

@@ -36,7 +36,8 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
 
     /** Accepts and shakes hands on one loop, and gives each connection to the acceptor on another, or on the same. */
     static NettyPort secure(Tls tls, NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
-        HandshakeQueue queue = new HandshakeQueue(handshakes);
+        HandshakeQueue queue =
+                new HandshakeQueue(handshakes, Runtime.getRuntime().availableProcessors());
         return new NettyPort(handshakes, FileHandles.LIMIT / 4 * 3, channel -> {
             var connection = new AcceptedConnection(tls, handshakes, home, acceptor, strangers);
             strangers.add(connection);

@@ -85,7 +85,9 @@ public final class Host implements Network {
 
     /** Has this loop do the process's handshakes, if they take any time. */
     public void shakeHandsOn(Loop loop) {
-        handshakes = processor.isFree() ? null : new Handshakes(loop, new HandshakeQueue(loop));
+        handshakes = processor.isFree()
+                ? null
+                : new Handshakes(loop, new HandshakeQueue(loop, processor().cores()));
     }
 
     @Override

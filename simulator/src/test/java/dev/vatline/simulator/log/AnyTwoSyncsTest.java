@@ -1,9 +1,9 @@
 package dev.vatline.simulator.log;
 
-import dev.vatline.log.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import java.util.List;

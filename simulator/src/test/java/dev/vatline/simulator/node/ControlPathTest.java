@@ -97,7 +97,7 @@ class ControlPathTest {
         Timeline timeline = new Timeline();
         Processor processor = new Processor(timeline, Costs.TWO_CORES);
         HandshakeQueue queue = new HandshakeQueue(
-                new SimulatedProcess(timeline, 0).on(processor).newLoop());
+                new SimulatedProcess(timeline, 0).on(processor).newLoop(), processor.cores());
         List<String> started = new ArrayList<>();
         for (String each : List.of("CLIENT old", "NODE a", "CLIENT gone", "CLIENT new", "REPLICA b")) {
             var place = queue.add(Precedence.valueOf(each.substring(0, each.indexOf(' '))), () -> {

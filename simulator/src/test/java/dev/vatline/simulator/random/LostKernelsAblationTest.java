@@ -1,16 +1,14 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.oracle.program.Temperament;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.oracle.Ablation;
+import dev.vatline.oracle.program.Temperament;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs that lose kernels still check the order, although some calls may be missing. */
@@ -32,7 +30,8 @@ class LostKernelsAblationTest {
         @Override
         public String apply(long seed) {
             Temperament busy = Temperament.of(seed).withPace(40, 300);
-            return RandomRun.of(new Setting(seed, 3, 1, 1, 6, 0, Set.of(), Set.of(Chore.ABANDON), busy, false)).symptom();
+            return RandomRun.of(new Setting(seed, 3, 1, 1, 6, 0, Set.of(), Set.of(Chore.ABANDON), busy, false))
+                    .symptom();
         }
     }
 
@@ -52,7 +51,9 @@ class LostKernelsAblationTest {
                         .return_());
 
         LongFunction<String> symptom = renewsAtOnce.copyOf(LossSymptom.class);
-        var seed = LongStream.rangeClosed(1, SEEDS).filter(each -> symptom.apply(each).startsWith("ORDER")).findFirst();
+        var seed = LongStream.rangeClosed(1, SEEDS)
+                .filter(each -> symptom.apply(each).startsWith("ORDER"))
+                .findFirst();
         assertThat(seed).isPresent();
         assertThat(new LossSymptom().apply(seed.getAsLong())).isEmpty();
     }
