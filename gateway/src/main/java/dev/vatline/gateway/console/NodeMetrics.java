@@ -44,8 +44,8 @@ final class NodeMetrics {
         writeClock(report.clock(), out);
         writeReplicas(report.replicas(), out);
         writeTables(report.replicas(), out);
-        writeBacklogs(report.backlogs(), mayName, out);
         writeUnanswered(report.activity().kernels(), out);
+        writeBacklogs(report.backlogs(), mayName, out);
     }
 
     /** Only the map's own replicas list the kernels, so the series do not grow with the square of the cluster. */
