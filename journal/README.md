@@ -82,6 +82,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 
 | Entry | Subject |
 |---|---|
+| [Services](services.md) | Calling the outside through a vat that queues, and showing calls that nobody answers |
 | [Values](values.md) | Encoding messages and fields |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
 | [Trusted programs](trusted-programs.md) | Why nodes have no class path, who may skip the checks, and adopting a release's vats |
