@@ -82,7 +82,8 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
-        confirmations = new Confirmations(loop, () -> askWitnesses(nearest), () -> askWitnesses(witnesses));
+        confirmations = new Confirmations(
+                loop, () -> askWitnesses(nearest.isEmpty() ? witnesses : nearest), () -> askWitnesses(witnesses));
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
