@@ -70,7 +70,7 @@ public final class Portion {
         spend(bulkNanos, bulkNanos);
     }
 
-    /** @param bulkNanos the part of the cost that is for large values or slow turns */
+    /** The same for work of which only {@code bulkNanos} is for large values or slow turns. */
     public void spend(long costNanos, long bulkNanos) {
         if (costNanos > 0) {
             spentNanos += costNanos;
