@@ -57,6 +57,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Kernel driver](kernel-driver.md) | When to seal a batch |
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Cadence](cadence.md) | Fewer packets and commits on a busy node, and why 30 machines still miss their times |
+| [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Diversions](diversions.md) | Going round a cut between two regions, and copies in escrow |

@@ -174,7 +174,8 @@ class StoreTest {
                 agenda.workFor(dice.nextBoolean() ? dice.nextInt(3) * 100 : dice.nextInt(600));
                 agenda.add(Agenda.Kind.PLACE, id);
                 added.computeIfAbsent(agenda.flow(), _ -> new ArrayList<>()).add(id);
-            } else if (agenda.take(true) instanceof Agenda.Task task) {
+            } else if (agenda.hasTask(true)) {
+                Agenda.Task task = agenda.take(true);
                 taken.computeIfAbsent(agenda.flow(), _ -> new ArrayList<>()).add(task.subject());
                 agenda.finish(new Slice(store, Pressure.NONE), 0);
             }
