@@ -35,14 +35,14 @@ The second column also has the cheaper applying and rarer checkpoints that were 
 Only the tasks' spans needed a migration. The other changes use spare bits of flags, so an old row is a valid new one. Three million idle promises take 72 bytes each.
 
 What is left: states 1.37, steps 1.35, entries 1.30, alarms 0.64, programs' tables 0.39, places and exports 0.41, and 0.8 of all other kinds.
-The entries are mostly fences, which every send must save. No part of the kernel's own code is now over 3% of a call.
+The entries are mostly fences, which every send must save. Apart from those searches, no method of the kernel takes 1 µs by itself.
 
 ## What failed, or was not built
 
 | Idea | Result |
 |---|---|
 | A cache of 65,536 or 200,000 rows | Reads fell from 1.6 to 1.3 and 0.5, and the kernel's time did not. The collector's rose from 4.3 µs to 5.9 and 11.6. |
-| Fifteen searches | A wrong aim. Of those that are left, about three in four repeat one of the same turn, and the profile has its time in the first, which misses the processor's cache. |
+| Fifteen searches | Not pursued. Most of those that are left repeat one of the same turn, and the profile has the time in the first, which misses the processor's cache. All 38 take 4.4 µs. |
 | Open addressing in `Slots` | Not built. It saves half a miss for an old row, and adds one for each short-lived row. |
 | Log each batch's rows as one, and write them singly half a second later | Estimated at 5 µs, against 10 for the changes above. It would add about 40 ms to a takeover, and every reader of stored rows would have to know of it. |
 | A filter of the keys of programs' tables | Not built. A new leader would have to scan every row to fill it. |

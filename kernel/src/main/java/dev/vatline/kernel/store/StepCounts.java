@@ -18,7 +18,7 @@ public final class StepCounts {
 
     /** Whether another step of an object may be counted here. */
     public boolean hasRoom(long vat, long object) {
-        Counts counts = counters.peek(vat);
+        Counts counts = SavedSizes.isListed(vat) ? counters.peek(vat) : null;
         return counts != null && indexOf(counts.steps, object) < 2 * MOST_OBJECTS;
     }
 
