@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -324,6 +325,20 @@ class ClocksTest {
         world.suspend(world.leaderOf(0), TWO_DAYS);
 
         assertLastsItsTime(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each confirms the other's stale time", withExceptions = AssertionError.class)
+    void twoOfSixNodesThatWereSuspendedTogetherSeeTheTrueTime() {
+        start(threeNodes().nodesPerRegion(6));
+        world.run(Duration.ofSeconds(16));
+        List<SimulatedNode> sleepers = world.nodes().subList(0, 2);
+        sleepers.forEach(SimulatedNode::pause);
+        world.nodes().stream().skip(2).forEach(node -> node.setClockError(TWO_DAYS));
+        world.run(Duration.ofSeconds(3));
+        sleepers.forEach(SimulatedNode::resume);
+
+        assertLastsItsTime(TWO_DAYS);
     }
 
     @Test

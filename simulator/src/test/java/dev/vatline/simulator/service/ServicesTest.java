@@ -36,6 +36,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServicesTest {
     interface Tally extends Remote {
@@ -338,8 +339,27 @@ class ServicesTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a worker's own requests count among its token's methods",
+            withExceptions = AssertionError.class)
+    void aTokenThatListsItsMethodsCanServe() {
+        world.createService(NAME, POLICY);
+        serve(clientWith(new Grant("server", List.of(), List.of(Grant.SERVE + NAME), List.of("check"))), Promise::of);
+
+        Promise<String> answer = client.lookup(NAME, Screening.class).check("a");
+
+        assertThat(world.runUntil(answer::isSettled, Duration.ofSeconds(10))).isTrue();
+        assertThat(answer.get()).isEqualTo("a");
+    }
+
     private Client clientWith(String name, String pattern) {
-        var token = new Token(name, Tokens.digest(name), new Grant(name, false, List.of(pattern)));
+        return clientWith(new Grant(name, false, List.of(pattern)));
+    }
+
+    private Client clientWith(Grant grant) {
+        String name = grant.holder();
+        var token = new Token(name, Tokens.digest(name), grant);
         world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(token))));
         return world.clientProcess(name, "east", options -> options.withToken(name))
                 .client();
