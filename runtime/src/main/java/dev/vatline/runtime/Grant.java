@@ -3,6 +3,7 @@ package dev.vatline.runtime;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -50,7 +51,9 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
             return null;
         }
         String method = Values.methodOf(message);
-        return matches(methods, method) ? null : "this token may not call " + Values.quote(method);
+        return matches(methods, method) || method.equals(WorkerDesk.EXCHANGE)
+                ? null
+                : "this token may not call " + Values.quote(method);
     }
 
     public boolean mayServe(String service) {

@@ -36,7 +36,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServicesTest {
     interface Tally extends Remote {
@@ -340,9 +339,6 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a worker's own requests count among its token's methods",
-            withExceptions = AssertionError.class)
     void aTokenThatListsItsMethodsCanServe() {
         world.createService(NAME, POLICY);
         serve(clientWith(new Grant("server", List.of(), List.of(Grant.SERVE + NAME), List.of("check"))), Promise::of);

@@ -3,6 +3,7 @@ package dev.vatline.values.service;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.SavedAs;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.wire.Outcome;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one worker can ask of a service. While it has calls it must keep asking, or they go to another. */
 public interface WorkerDesk extends Remote {
+    /** No Java method has this name, so every token may send it. */
+    String EXCHANGE = "service.exchange";
+
     /** Of a call or an answer, with the settled promises in it. */
     int MOST_BYTES = 4 << 20;
     /** In a call or an answer. */
@@ -56,5 +60,6 @@ public interface WorkerDesk extends Remote {
      *
      * @param posts whether the worker is a node, which serves only a service that has an endpoint
      */
+    @SavedAs(EXCHANGE)
     Promise<Batch> exchange(List<Report> reports, int room, boolean posts);
 }
