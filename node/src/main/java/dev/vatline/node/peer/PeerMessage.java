@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import dev.vatline.node.charter.Difference;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
@@ -254,6 +255,12 @@ public sealed interface PeerMessage {
     record Fetch(long charterVersion) implements OfMap {}
 
     record CharterCopy(byte[] charter) implements OfMap {}
+
+/** As {@link Fetch}, from a node that takes steps too. */
+record FetchSteps(long charterVersion) implements OfMap {}
+
+/** From one version of the charter to a later one. */
+record CharterStep(long from, long to, Difference difference) implements OfMap {}
 
     /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
     record Settled(Seat seat, long charterVersion) implements OfMap {}
