@@ -64,6 +64,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Changing the placement](changing-placement.md) | Making the choice explicit, and converting under load |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
 | [Zones](zones.md) | One rule for every move, and why a dark zone is not rebuilt |
+| [The map as differences](map-differences.md) | A change costs 310 bytes a node, at any size |
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and eight ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Two machines that sleep together](clocks-of-two-sleepers.md) | A stale time that no number of witnesses rules out |

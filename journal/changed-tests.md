@@ -563,5 +563,6 @@ One such run still fails: in seed 16 of `sim --nodes 1`, the only node is draine
 ## Cuts that are now gone round
 
 These tests hold a packet up by cutting only some routes, which a [diversion](diversions.md) now ends. They turn diversions off, and assert what they did: `RunAheadTest`, `StalledLinkTest`,
-`MovesTest`, `PreviewedTwiceTest`, `RevocationTest`, `FunnelsTest`, `WrongFolderTest`, those on a `SavedCluster`, and parts of `OverrideTest` and `ProgramsAcrossMovesTest`.
+`MovesTest`, `PreviewedTwiceTest`, `RevocationTest`, `FunnelsTest`, and parts of `WrongFolderTest`, `OverrideTest` and `ProgramsAcrossMovesTest`.
+`SavedCluster` keeps them on, and drops the packets instead.
 `bench fault uplink` and `pair` proved their cut by getting no answer across it. They now prove that no answer comes directly.

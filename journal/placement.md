@@ -85,3 +85,11 @@ In the simulator, a hand-over from a slow node added 37 ms to a call. Copying a 
 because the newcomer takes a whole window of old log on that kernel's loop. That is why a slow follower is replaced only after half a minute.
 
 A slow disk is not measured. A commit needs any two of three, so one does not show in chains.
+
+## A region that is evenly starved
+
+Eighteen real nodes on four cores moved leaders and replicas seven times in two minutes. Of each node's thirty probes in a period, between 41 and 80% were late at the same moment,
+and chance alone passed the factor of 1.7. The starvation also came in waves, and the first node to report one was compared with the others' older reports.
+
+A stall now counts only if it is 25 points over the region's median, taken from the worse of each node's last two periods, while its own figure is the better.
+With such waves, 90 modelled nodes made 50 versions of the map in three minutes before, and make none now. The price is that where over three quarters of all probes are late, no node is slow by its stalls.

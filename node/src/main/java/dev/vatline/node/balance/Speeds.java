@@ -9,8 +9,16 @@ import java.util.stream.LongStream;
 final class Speeds {
     private static final double SLOW = 1.7;
 
+    /** A period has about thirty probes, so machines that are equally starved can differ by this much. */
+    private static final int CHANCE_PERCENT = 25;
+
     private final long usualComputeNanos;
     private final long usualStalledPercent;
+
+    /** It rises a period before any node's speed falls, so the first to report a stall that all share does not stand out. */
+    private final long usualPeakPercent;
+
+    private final long usualWorstPercent;
 
     Speeds(Collection<LoadReport> region) {
         usualComputeNanos = lowerMedian(region.stream()
@@ -18,26 +26,31 @@ final class Speeds {
                 .filter(nanos -> nanos > 0));
         usualStalledPercent =
                 lowerMedian(region.stream().mapToLong(report -> report.speed().stalledPercent()));
+        usualPeakPercent = lowerMedian(region.stream().mapToLong(LoadReport::peakStalledPercent));
+        usualWorstPercent =
+                lowerMedian(region.stream().mapToLong(report -> report.worst().stalledPercent()));
     }
 
     /** How many times as long the node takes over work now, or one. */
     double slowness(LoadReport node) {
-        return slowness(node.speed());
+        return slowness(node.speed(), usualPeakPercent);
     }
 
     /** Whether it was slow at any time in its report's history. */
     boolean hasBeenSlow(LoadReport node) {
-        return slowness(node.worst()) > 1;
+        return slowness(node) > 1 || slowness(node.worst(), usualWorstPercent) > 1;
     }
 
     /** Whether it was slow for all of that time. */
     boolean hasStayedSlow(LoadReport node) {
-        return slowness(node.best()) > 1;
+        return slowness(node.best(), usualPeakPercent) > 1;
     }
 
-    private double slowness(Speed speed) {
+    private double slowness(Speed speed, long sharedPercent) {
         double computing = usualComputeNanos == 0 ? 1 : Math.max(1, (double) speed.computeNanos() / usualComputeNanos);
-        double factor = computing * (100 - usualStalledPercent) / (100 - speed.stalledPercent());
+        long stalledPercent =
+                speed.stalledPercent() > sharedPercent + CHANCE_PERCENT ? speed.stalledPercent() : usualStalledPercent;
+        double factor = computing * (100 - usualStalledPercent) / (100 - stalledPercent);
         return factor >= SLOW ? factor : 1;
     }
 

@@ -68,7 +68,10 @@ public record Difference(List<Piece> pieces, long digest) {
     }
 
     public long sizeBytes() {
-        return NUMBERS_BYTES + pieces.stream().mapToLong(piece -> NUMBERS_BYTES + piece.added.length).sum();
+        return NUMBERS_BYTES
+                + pieces.stream()
+                        .mapToLong(piece -> NUMBERS_BYTES + piece.added.length)
+                        .sum();
     }
 
     private static long digestOf(byte[] bytes) {

@@ -38,6 +38,7 @@ public final class LoadHistory {
         boolean isWorking = shares.values().stream().anyMatch(share -> share.whole() >= WORKING_SHARE);
         long computeNanos = (isWorking ? lately : lately.best(speeds.getLast())).computeNanos();
         push(speeds, new Speed(lately.stalledPercent(), computeNanos), SPEED_PERIODS);
+        int peakStalledPercent = previous.worst(speed).stalledPercent();
         previous = speed;
 
         List<LoadReport.Work> kernels = new ArrayList<>();
@@ -50,6 +51,7 @@ public final class LoadHistory {
         return new LoadReport(
                 loops,
                 speeds.getLast(),
+                peakStalledPercent,
                 speeds.stream().reduce(Speed::best).orElseThrow(),
                 speeds.stream().reduce(Speed::worst).orElseThrow(),
                 kernels);

@@ -7,11 +7,12 @@ import java.util.List;
  * does the smoothing, so a new leader of the map knows as much as the last one after one check-in.
  *
  * @param speed the better of the last two periods
+ * @param peakStalledPercent that of the worse of those two
  * @param best the best that {@code speed} has been in the last ten
  */
-public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<Work> kernels) {
+public record LoadReport(int loops, Speed speed, int peakStalledPercent, Speed best, Speed worst, List<Work> kernels) {
     /** Of a node that has measured nothing. */
-    public static final LoadReport NONE = new LoadReport(1, Speed.UNKNOWN, Speed.UNKNOWN, Speed.UNKNOWN, List.of());
+    public static final LoadReport NONE = new LoadReport(1, Speed.UNKNOWN, 0, Speed.UNKNOWN, Speed.UNKNOWN, List.of());
 
     private static final int MOST_LOOPS = 1 << 10;
 

@@ -8,10 +8,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Which nodes the leading keeper hears from. A node's absence counts only while most of its region is present: when a
- * region is cut off, or the keeper is, nobody has died, and nobody looks dead in the moments after it heals.
+ * region is cut off, or the keeper is, nobody has died, and nobody looks dead in the moments after it heals. When the first node of a
+ * dark zone returns, the absence of the others counts from then.
  */
 final class CheckIns {
     private static final int MISSED_CHECK_INS = 3;
@@ -26,6 +28,7 @@ final class CheckIns {
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
+    private Set<String> presentZones = Set.of();
     private long regionReturnedMillis;
     private long nowMillis;
 
@@ -90,13 +93,19 @@ final class CheckIns {
         present.removeIf(region -> majorityByRegion.getOrDefault(region, 0) <= 0);
         regionReturnedMillis = presentRegions.containsAll(present) ? regionReturnedMillis : nowMillis;
         presentRegions = present;
+        Set<String> zones = map.members().stream()
+                .filter(node -> isPresent(node.id()))
+                .map(Member::place)
+                .collect(Collectors.toSet());
         for (Member node : map.nodes()) {
-            if (isPresent(node.id()) || majorityByRegion.getOrDefault(node.region(), 0) <= 0) {
+            boolean hasZoneReturned = zones.contains(node.place()) && !presentZones.contains(node.place());
+            if (isPresent(node.id()) || hasZoneReturned || majorityByRegion.getOrDefault(node.region(), 0) <= 0) {
                 absentSinceMillis.remove(node.id());
             } else {
                 absentSinceMillis.putIfAbsent(node.id(), nowMillis);
             }
         }
+        presentZones = zones;
     }
 
     long nowMillis() {

@@ -69,7 +69,7 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     private final Witnesses witnesses = new Witnesses();
-private final RecentVersions recent = new RecentVersions();
+    private final RecentVersions recent = new RecentVersions();
     private final Loop loop;
     private final Self self;
     private final Storage storage;
@@ -168,9 +168,12 @@ private final RecentVersions recent = new RecentVersions();
                 }
             }
             case PeerMessage.FetchSteps(long version) -> {
-if (self.charter().version() > version) { recent.since(version, self.charter()).forEach(sender::reply); } }
-case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
-case PeerMessage.CharterStep step -> take(sender, step);
+                if (self.charter().version() > version) {
+                    recent.since(version, self.charter()).forEach(sender::reply);
+                }
+            }
+            case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
+            case PeerMessage.CharterStep step -> take(sender, step);
             case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
@@ -406,13 +409,20 @@ case PeerMessage.CharterStep step -> take(sender, step);
         if (version > own && (version > fetchedVersion || loop.steadyMillis() >= fetchAgainMillis)) {
             fetchedVersion = version;
             fetchAgainMillis = loop.steadyMillis() + REPEAT_AFTER_MILLIS;
-            sender.reply(new PeerMessage.FetchSteps(own)); } }
+            sender.reply(new PeerMessage.FetchSteps(own));
+        }
+    }
 
-private void take(Sender sender, PeerMessage.CharterStep step) {
-Charter own = self.charter();
-if (step.from() == own.version()) {
-step.difference().applyTo(own.encode()).ifPresentOrElse(this::offered, () -> sender.reply(new PeerMessage.Fetch(own.version())));
-} else { fetchIfNewer(sender, step.to()); } }
+    private void take(Sender sender, PeerMessage.CharterStep step) {
+        Charter own = self.charter();
+        if (step.from() == own.version()) {
+            step.difference()
+                    .applyTo(own.encode())
+                    .ifPresentOrElse(this::offered, () -> sender.reply(new PeerMessage.Fetch(own.version())));
+        } else {
+            fetchIfNewer(sender, step.to());
+        }
+    }
 
     private void adopt(Charter charter) {
         if (charter.version() <= self.charter().version() || isStopped || !self.agreesWith(charter)) {
@@ -420,7 +430,7 @@ step.difference().applyTo(own.encode()).ifPresentOrElse(this::offered, () -> sen
         }
         boolean wasMember = self.id() != ClusterMap.NOBODY;
         recent.add(self.charter(), charter);
-self.adopt(charter);
+        self.adopt(charter);
         self.setKnowsTokens(true);
         LOG.info("Now at version {} of the cluster's map", charter.version());
         save();

@@ -17,7 +17,6 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -285,37 +284,48 @@ final class Planner {
         };
     }
 
-    /** Goes zone by zone, since the nodes of a small zone may have to stay fuller than the rest. */
+    /** Takes one replica from each of the fullest nodes. It goes zone by zone, since a small zone's may have to stay fuller. */
     private void evenReplicas(String region) {
-        Collection<List<Integer>> byZone = usable(region).stream()
+        int least =
+                usable(region).stream().mapToInt(node -> replicasOn[node]).min().orElseThrow();
+        usable(region).stream()
                 .collect(Collectors.groupingBy(
                         node -> draft.nodes.get(node).zone(), LinkedHashMap::new, Collectors.toList()))
-                .values();
-        byZone.forEach(givers -> byZone.forEach(takers -> evenReplicas(givers, takers)));
+                .forEach((_, zone) -> withMost(replicasOn, zone).stream()
+                        .filter(from -> replicasOn[from] - least >= 2)
+                        .forEach(this::giveReplica));
     }
 
-    /** Moves one replica from each of the fullest nodes to one of the emptiest. */
-    private void evenReplicas(List<Integer> givers, List<Integer> takers) {
-        for (int from : withMost(replicasOn, givers)) {
-            int to = Collections.min(takers, fewest(replicasOn));
-            if (replicasOn[from] - replicasOn[to] < 2 || arrivingAt[to] >= MAX_ARRIVING) {
-                return;
-            }
-            giveReplica(from, to);
-        }
-    }
-
-    /** It leaves their leads no further apart. */
-    private void giveReplica(int from, int to) {
-        boolean giveLead = ledBy[from] > ledBy[to];
+    /** A leader goes if that evens the leads too, or as the last resort if it leaves them no further apart. */
+    private void giveReplica(int from) {
+        Predicate<Shift> isLead = shift -> shift.kind() == ListedMove.Kind.LEADER;
+        Predicate<Shift> needsLead = shift -> ledBy[from] - ledBy[shift.to()] >= 2;
+        Predicate<Shift> allowsLead = shift -> arrivingAt[from] == 0
+                && (ledBy[from] > ledBy[shift.to()] || leadInReturn(shift).isPresent());
         draft.kernels().stream()
-                .filter(seat ->
-                        seat.replicas().contains(from) && !seat.replicas().contains(to))
-                .map(seat -> new Shift(seat, from, to))
-                .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == ListedMove.Kind.REPLICA))
-                .filter(this::suitsZones)
-                .max(Comparator.comparing(shift -> shift.kind() == ListedMove.Kind.LEADER))
-                .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
+                .filter(seat -> seat.replicas().contains(from))
+                .flatMap(seat ->
+                        successor(seat, from, draft.regionOf(from)).map(to -> new Shift(seat, from, to)).stream())
+                .filter(shift ->
+                        replicasOn[from] - replicasOn[shift.to()] >= 2 && arrivingAt[shift.to()] < MAX_ARRIVING)
+                .filter(isLead.negate().or(needsLead).or(allowsLead))
+                .filter(this::mayEven)
+                .max(Comparator.comparing(shift -> isLead.test(shift) == needsLead.test(shift)))
+                .ifPresent(shift -> {
+                    Optional<Shift> back = isLead.test(shift) ? leadInReturn(shift) : Optional.empty();
+                    make(shift, "its node had more than its share of replicas");
+                    back.ifPresent(swap -> make(swap, TOO_MANY_LEADS));
+                });
+    }
+
+    /** Where two nodes lead as many kernels, the one that gains a lead must pass another back. */
+    private Optional<Shift> leadInReturn(Shift shift) {
+        return draft.liveKernels().stream()
+                .filter(seat -> seat.replicas().getFirst() == shift.to()
+                        && seat.replicas().contains(shift.from()))
+                .map(seat -> new Shift(seat, shift.to(), shift.from()))
+                .filter(swap -> ledBy[swap.from()] == ledBy[swap.to()] && mayEven(swap))
+                .findFirst();
     }
 
     /** Copies kernels to the idlest nodes, when no swap of a leader with its own follower can help. */

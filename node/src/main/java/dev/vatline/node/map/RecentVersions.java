@@ -28,7 +28,8 @@ final class RecentVersions {
 
     /** What takes a peer from an earlier version to the latest. */
     List<? extends PeerMessage> since(long version, Charter latest) {
-        List<CharterStep> needed = steps.stream().dropWhile(step -> step.from() != version).toList();
+        List<CharterStep> needed =
+                steps.stream().dropWhile(step -> step.from() != version).toList();
         return needed.isEmpty() ? List.of(new PeerMessage.CharterCopy(latest.encode())) : needed;
     }
 }

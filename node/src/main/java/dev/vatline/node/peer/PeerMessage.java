@@ -1,9 +1,9 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.node.charter.Difference;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
+import dev.vatline.node.charter.Difference;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -256,11 +256,11 @@ public sealed interface PeerMessage {
 
     record CharterCopy(byte[] charter) implements OfMap {}
 
-/** As {@link Fetch}, from a node that takes steps too. */
-record FetchSteps(long charterVersion) implements OfMap {}
+    /** As {@link Fetch}, from a node that takes steps too. */
+    record FetchSteps(long charterVersion) implements OfMap {}
 
-/** From one version of the charter to a later one. */
-record CharterStep(long from, long to, Difference difference) implements OfMap {}
+    /** From one version of the charter to a later one. */
+    record CharterStep(long from, long to, Difference difference) implements OfMap {}
 
     /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
     record Settled(Seat seat, long charterVersion) implements OfMap {}

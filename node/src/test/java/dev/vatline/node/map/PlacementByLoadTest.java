@@ -29,6 +29,24 @@ class PlacementByLoadTest {
         }
     }
 
+    /** Each period has thirty probes, and the starvation comes in waves. */
+    @Test
+    void aRegionThatIsEvenlyStarvedMovesNothing() {
+        ModelCluster cluster = new ModelCluster(USUAL, 30, 1);
+        cluster.work = _ -> 0.1;
+        Random random = new Random(1);
+        for (double late : List.of(0.0, 0.6, 0.25, 0.85, 0.45, 0.7)) {
+            for (int second = 0; second < 30; second++) {
+                for (int node = 0; node < 90; node++) {
+                    long probes = random.doubles(30).filter(draw -> draw < late).count();
+                    cluster.stalledPercent.put(node, (int) (100 * probes / 31));
+                }
+                cluster.run(1);
+            }
+        }
+        assertThat(cluster.charter.version()).isOne();
+    }
+
     @Test
     void aSlowNodeLosesItsLeadAtOnceAndItsReplicasIfItStaysSlow() {
         ModelCluster cluster = new ModelCluster(USUAL, 6, 1);

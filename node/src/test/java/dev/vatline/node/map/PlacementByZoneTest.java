@@ -9,6 +9,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -17,6 +18,7 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,33 @@ class PlacementByZoneTest {
 
         assertThat(cluster.charter.seats()).noneMatch(seat -> seat.holders().contains(1));
         assertThat(exposed()).isEmpty();
+    }
+
+    @Test
+    void theFirstNodeOfAZoneToReturnIsNotGivenTheReplicasOfTheOthers() {
+        found("abcabcabc", 1, 1);
+        cluster.down.addAll(List.of("eu-1", "eu-4", "eu-7"));
+        cluster.run(LONG_ENOUGH);
+
+        cluster.down.remove("eu-4");
+        assertThat(cluster.run(ModelCluster.DEAD_AFTER_SECONDS / 2)).isEmpty();
+    }
+
+    @Test
+    void aFourthZoneIsEmptiedAndRefilledInFewVersions() {
+        found("abcd".repeat(25), 1, 1);
+        IntStream.range(0, 25).forEach(rank -> cluster.down.add("eu-" + (4 * rank + 1)));
+        cluster.run(2 * ModelCluster.DEAD_AFTER_SECONDS);
+        assertThat(cluster.kernels()).noneMatch(seat -> seat.holders().contains(97));
+
+        cluster.down.clear();
+        assertThat(cluster.run(2 * ModelCluster.DEAD_AFTER_SECONDS))
+                .filteredOn(decision -> decision.shift().kind() == ListedMove.Kind.LEADER)
+                .hasSize(25);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.holders().contains(97))
+                .hasSize(3);
+        assertThat(cluster.charter.version()).isLessThan(20);
     }
 
     @ParameterizedTest

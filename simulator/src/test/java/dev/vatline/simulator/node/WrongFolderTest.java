@@ -35,7 +35,13 @@ class WrongFolderTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
     void aMoveIsCalledOffIfItsTargetRestartsOnOne(long seed) {
-        start(World.plan().seed(seed).nodesPerRegion(2).replicas(1), 2);
+        start(
+                World.plan()
+                        .tuning(Tuning.DEFAULT.withoutDiversions())
+                        .seed(seed)
+                        .nodesPerRegion(2)
+                        .replicas(1),
+                2);
         SimulatedNode source = world.leaderOf(kernel);
         SimulatedNode target = world.leaderOf(kernel + 1);
         Cut cut = world.network()
@@ -148,7 +154,7 @@ class WrongFolderTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
     void aMoveOfTwoReplicasGoesBackIfBothTargetsRestartOnThem(long seed) {
-        start(World.plan().seed(seed).nodesPerRegion(5), 6);
+        start(World.plan().tuning(Tuning.DEFAULT.withoutDiversions()).seed(seed).nodesPerRegion(5), 6);
         Seat home = seat();
         List<SimulatedNode> old =
                 home.replicas().stream().map(world.nodes()::get).toList();
@@ -267,7 +273,7 @@ class WrongFolderTest {
     @ParameterizedTest(name = "back: {0}")
     @ValueSource(booleans = {true, false})
     void aMoveThatHasOvertakenAnotherGoesBackToo(boolean isFirstTargetBack) {
-        start(World.plan().replicas(1), 3);
+        start(World.plan().tuning(Tuning.DEFAULT.withoutDiversions()).replicas(1), 3);
         SimulatedNode source = world.leaderOf(kernel);
         Cut cut = world.network()
                 .partition(
@@ -379,7 +385,7 @@ class WrongFolderTest {
     }
 
     private void start(Plan plan, int ofKernel) {
-        world = plan.tuning(Tuning.DEFAULT.withoutDiversions()).start();
+        world = plan.start();
         kernel = ofKernel;
         try (Client client = client()) {
             client.await(Traffic.create(client, NAME, kernel).count(1));

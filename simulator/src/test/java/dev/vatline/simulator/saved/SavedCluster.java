@@ -224,9 +224,10 @@ final class SavedCluster implements AutoCloseable {
         loadsPrograms = false;
     }
 
-    /** Parts the leaders of two kernels. Each can still commit, with the third node. */
+    /** Loses the packets between the leaders of two kernels. Each can still commit, with the third node. */
     void partition(int kernel, int otherKernel) {
-        network.partition(List.of(leaderOf(kernel)), List.of(leaderOf(otherKernel)));
+        network.drop(leaderOf(kernel), leaderOf(otherKernel));
+        network.drop(leaderOf(otherKernel), leaderOf(kernel));
     }
 
     void settle() {
@@ -326,7 +327,7 @@ final class SavedCluster implements AutoCloseable {
         Node node = Node.start(
                 founder.name(),
                 founding,
-                Tuning.DEFAULT.withRunningAhead(true).withoutDiversions(),
+                Tuning.DEFAULT.withRunningAhead(true),
                 new NodeEnvironment(
                         List.of(loop),
                         process.newLoop(),
