@@ -45,6 +45,7 @@ The entries are mostly fences, which every send must save. Apart from those sear
 | Fifteen searches | Not pursued. Most of those that are left repeat one of the same turn, and the profile has the time in the first, which misses the processor's cache. All 38 take 4.4 µs. |
 | Open addressing in `Slots` | Not built. It saves half a miss for an old row, and adds one for each short-lived row. |
 | Log each batch's rows as one, and write them singly half a second later | Estimated at 5 µs, against 10 for the changes above. It would add about 40 ms to a takeover, and every reader of stored rows would have to know of it. |
+| Encoding each frame while it is in the processor's cache, and not at the seal | In one profile each of `bench calls`, that work went from 4.0% to 2.5%. It was not worth a second way to encode. |
 | A filter of the keys of programs' tables | Not built. A new leader would have to scan every row to fill it. |
 | One wait queue for `Pacing` and `Parking`, and alarms keyed by vat | Not built. Neither queue is on an ordinary call's path. Both are also in the frames of a move that is under way, whose indexes a migration would have to merge across kernels. |
 
