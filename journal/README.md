@@ -56,6 +56,10 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 |---|---|
 | [Kernel driver](kernel-driver.md) | When to seal a batch |
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
+| [Ticks](ticks.md) | Who a batch waits for, and a loop that dozes between commits |
+| [Cheaper replicas](cheaper-replicas.md) | Followers' applying, and rarer checkpoints |
+| [JVM defaults](jvm-defaults.md) | The collector, the heap, huge pages and the compiler |
+| [Kernels for cores](kernels-for-cores.md) | Sizing a cluster's kernels by its machines |
 | [Cadence](cadence.md) | Fewer packets and commits on a busy node, and why 30 machines still miss their times |
 | [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |

@@ -557,6 +557,8 @@ fault but the loss, where 6 of 100 seeds catch the mutant. It also demands that 
 | `ClocksTest.newClientsDoNotWaitForPeersThatAreKnownToBeDown` | It demanded that a single replica answers `now()` with no peer in reach, which could be stale. `withNoPeerInReachOnlyVatsThatUseTimeWait` keeps its bound for other calls, and demands that this one waits. |
 | `ClocksTest.aNodeThatStartsWithAWrongClockLeads*` | A node with a fast clock no longer takes the time of its only peer, which may have slept. `status` now says that no clock agrees with it. The rest is unchanged. |
 | `FloodTest.aFloodThroughTheDirectory*` | Its vat reaches no other node, so it can no longer pause for a millisecond between requests. It now sends them without a pause. |
+| `LinksTest.anAcknowledgmentWaits*` | A lazy packet may now leave with a seal up to 10 ms early, so the seal that must send nothing comes 11 ms before its time, and not 1. |
+| `PacketCountTest.aBusyKernelThatAnswersAnotherRegion*` | The cadence is longer, so it demands 200 to 350 commits, and not 300 to 550. |
 | `BusyClusterTest` | Its vats use time, and each region had one node, so they waited for other regions, and ended with 104 steps under way against a bound of 100. Each region now has a second, idle node. The load and the bounds are the same. |
 | Random runs that check punctuality | They have one replica. A confirmation takes no time in them, as a commit takes none. |
 

@@ -1,0 +1,46 @@
+# The JVM's options for a busy node
+
+**Problem.** The options suited an idle node. The heap stayed small, so G1 paused often and kept marking. The manual told operators to ask for a fixed heap and ZGC.
+[Light and dense](ticks.md) are as on that page. Each figure is one run, and times are of the processor unless they are a chain's.
+
+## The collector
+
+| Dense, with huge pages where they apply | Cores a node | Paused, ms a second | `far` p99, ms |
+|---|---|---|---|
+| G1, a fixed 3 GiB | 1.04 | 4.9 | 919 |
+| Beside it, aiming at pauses of 10 ms | 1.10 | 21 | 1,701 |
+| ZGC, a fixed 3 GiB, in the next run | 1.09 | 0 | 710 |
+| *A later build:* G1, aiming at 25 ms | 0.85 | 12 | 1,196 |
+| Beside it, generational Shenandoah | 0.96 | 0 | 642 |
+
+At light load Shenandoah took 0.475 cores against 0.361, and its p99 was worse: 147 ms against 118. The concurrent collectors have the better tail when dense, for 5 to 14% more time.
+G1 stays, because the count of machines is the larger gap, and ZGC cannot use the cache for quick starts. The manual still offers ZGC.
+
+## The heap
+
+With `-Xms4g`, an idle node had 211 to 237 MiB after two minutes. So the heap starts small, and after a marking grows to ten times what is in use.
+At light load, pauses fell from 3.3 to 0.9 ms a second, and the collector's threads from 12 to 1.
+
+That made the dense tail worse at first. Pauses of 130 to 160 ms, among others of 35 to 45, were mostly system time: the collector was the first to touch the pages that it copied to.
+`AlwaysPreTouch` would touch gigabytes in one pause. `HeapPages` has Linux supply them in the background. In the next run, the last pauses had no system time to speak of.
+G1 also lets the young generation grow until pauses reach its aim, and the usual 200 ms is enough to lose a lead. The aim is now 60, and most pauses took 22 to 54 ms, every 3 to 10 s.
+
+## Huge pages and the compiler
+
+| Change, side by side on a busy machine | Without | With |
+|---|---|---|
+| Huge pages, light: the loop's ms a second | 344 | 315 |
+| Lower thresholds for optimizing, three spread nodes: the compiler's ms a second, from 30 to 50 s | 111 | 47 |
+| The same: the compiler's seconds in all by then | 13 | 18 |
+| The same: cores a node, from 30 to 50 s | 0.471 | 0.436 |
+| The watchdog looks every 20 ms between turns, light: its ms a second | 9 | 2 |
+
+Lower thresholds save no compiling. They do it sooner, so a node is slower in its first half minute and then quick sooner. With them, the JVM's usual inlining kept the compiler at 0.67 cores.
+Only the first compiler made the loop a third slower, even at light load. Netty now uses `Unsafe`, and no longer saves memory in a heap of 512 MiB, which took 0.7% of a profile. Neither showed by itself.
+
+The watchdog's longer look applies in full from a heap of 512 MiB. A runaway call into the JDK is noticed up to 15 ms later there.
+
+## An idle node
+
+Huge pages added 12 MiB, and lower thresholds up to 12. So `IdleHeap` collects once after a start that brought no work, and gives the rest back.
+Three local nodes then had 146 to 154 MiB, against 144 to 158 before. Under `vatline node` with `-Xmx4g` on four cores they had **188 to 198, against 162 to 170**, with two kernels each where there had been one.
