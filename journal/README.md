@@ -73,7 +73,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and eight ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Packets vouch for the time](vouching-packets.md) | Asking a peer only after input that brings no time of its own |
-| [Two machines that sleep together](clocks-of-two-sleepers.md) | A stale time that no number of witnesses rules out |
+| [Two machines that sleep together](clocks-of-two-sleepers.md) | Two witnesses, doubt that travels one hop, and the limit that stays |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |

@@ -574,3 +574,5 @@ These tests hold a packet up by cutting only some routes, which a [diversion](di
 `MovesTest`, `PreviewedTwiceTest`, `RevocationTest`, `FunnelsTest`, and parts of `WrongFolderTest`, `OverrideTest` and `ProgramsAcrossMovesTest`.
 `SavedCluster` keeps them on, and drops the packets instead.
 `bench fault uplink` and `pair` proved their cut by getting no answer across it. They now prove that no answer comes directly.
+
+`ClocksTest.aSingleReplicaThatFindsNoPeer*` ran turns that use time with two nodes of ten. Those could be [two sleepers](clocks-of-two-sleepers.md), so it now asserts that the kernel opens with two, and starts a third for its turns.

@@ -3,14 +3,18 @@
 **Problem.** [A peer's confirmation](clocks.md) ends the stale time of one suspended machine. An independent check then suspended two at once, as two guests of one host would be. In clusters of six and of nine nodes,
 with one replica and with three, `now()` was two days stale, and a timer of a day fired within 70 s. Under `spread` the answer was right.
 
-**It is not fixed.** The manual has always promised only that no single machine's clock can move the time, and it now names this case. These cures were weighed by argument:
+The first response was to call this a limit, and say so in the manual. That was no fix: the manual lets *most* clocks decide, and two of six are not most.
 
-| Cure | Why not |
+| Cure | Verdict |
 |---|---|
-| Two witnesses for each question | In a region of three, one failure then sends every question to another region. And one sleeper's packet still vouches for the time at the other. |
-| Also, only a node that is not in doubt vouches | Under steady calls from clients, doubt spreads to every node. That is the cost of asking for every turn: 92 µs a call in the simulated peak, against 72. |
-| Also, a batch with a client's input leaves only once it is confirmed | Four more packets for each such batch, even where no program uses time |
-| Each caller sends its own clock, as a reason to ask widely | It covers any number of sleepers at no cost, but a caller over HTTP sends none. |
+| Two witnesses for each question, and four peers in each round | **Built**, where a region has four or more nodes. Alone it is not enough, since one sleeper's packet still vouches for the time at the other. |
+| Only a node that is not in doubt vouches | Doubt would spread from node to node and never end. Asking for every turn cost 92 µs a call in the simulated peak, against 72. |
+| A batch with a client's input leaves only once it is confirmed | Calls that use no time would wait, and would need a third node. |
+| A node does not vouch between **news** and its confirmation | **Built.** News is a client's packet, an operator's change, or a packet from a later time. Its receivers are in doubt but still vouch, so doubt travels one hop, which is enough for two sleepers. |
+| Each caller sends its own clock, as a reason to ask widely | Not tried. It would cover any number of sleepers, but a caller over HTTP sends none. |
 
-The first three only move the limit from two sleepers to three. Whichever nodes a node asks, it cannot tell that they all slept with it. So some number of machines must be assumed to keep time, as some must be assumed to keep their disks.
-The last cure is the one to try next.
+Without the rule on news, one of the seven cases of `ClocksTest.twoSleepers*` sees a stale time. The random runs still suspend one node at a time.
+
+**Cost.** News makes a kernel ask two peers, at most once in 5 ms. That was not measured by itself. Turns that use time now wait if only two nodes of a large cluster run.
+
+**What remains.** Two of a region's three, or three of a larger one, are most of the clocks that they ask. Whichever nodes a node asks, it cannot tell that they all slept with it.

@@ -287,11 +287,16 @@ public final class World {
 
     /** Passes time while a node's virtual machine is suspended. Its clocks stand still, so it wakes with no sign of that. */
     public void suspend(SimulatedNode node, Duration time) {
-        var wake = node.suspend();
+        suspend(List.of(node), time);
+    }
+
+    /** The same for machines that sleep together, as the guests of one host do. */
+    public void suspend(List<SimulatedNode> sleepers, Duration time) {
+        var wakes = sleepers.stream().map(SimulatedNode::suspend).toList();
         Instant start = now();
         run(Collections.min(List.of(time, Duration.ofSeconds(5))));
         calendar.jump(Math.max(0, Duration.between(now(), start.plus(time)).toMillis()));
-        wake.accept(Duration.between(start, now()));
+        wakes.forEach(wake -> wake.accept(Duration.between(start, now())));
     }
 
     /** Steps these nodes' wall clocks ahead, with a gap between them, and then all others. {@link #now} steps with the last. */

@@ -65,7 +65,6 @@ public final class ClockComparison {
     private final Confirmations confirmations;
     private Set<Integer> peers = Set.of();
     private Set<Integer> witnesses = Set.of();
-    private Set<Integer> nearest = Set.of();
     private @Nullable Round round;
     private long nextRoundMillis = Long.MIN_VALUE;
     private long ownMillis;
@@ -83,7 +82,7 @@ public final class ClockComparison {
         this.time = time;
         this.whenKnown = whenKnown;
         confirmations = new Confirmations(
-                loop, () -> askWitnesses(nearest.isEmpty() ? witnesses : nearest), () -> askWitnesses(witnesses));
+                loop, nearest -> askWitnesses(nearest.isEmpty() ? witnesses : nearest), () -> askWitnesses(witnesses));
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
@@ -164,13 +163,14 @@ public final class ClockComparison {
 
     private void begin(long nowMillis) {
         nextRoundMillis = nowMillis + PERIOD_MILLIS;
+        int circle = ClockPeers.wideCircle(self.id(), self.charter());
+        int least = Math.max(LEAST_PEERS, circle);
+        time.setWitnesses(circle == 0 ? 1 : 2);
         peers = ClockPeers.of(
                 self.id(),
                 self.charter(),
-                time.isAgreed() && !time.lacksWitness()
-                        ? LEAST_PEERS
-                        : Math.clamp(2L * peers.size(), LEAST_PEERS, MOST_PEERS));
-        witnesses = ClockPeers.withNeighbour(self.id(), self.charter(), peers);
+                time.isAgreed() && !time.lacksWitness() ? least : Math.clamp(2L * peers.size(), least, MOST_PEERS));
+        witnesses = ClockPeers.withNeighbours(self.id(), self.charter(), peers);
         time.setAlone(peers.isEmpty());
         round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
         long doubtMillis = Math.min(LONE_JUMP_MILLIS, Math.abs(ownMillis - time.offsetMillis()));
@@ -201,8 +201,7 @@ public final class ClockComparison {
         if (round != null && round.awaits(peer) && answer.askedMillis() >= round.askedMillis) {
             count(round, peer, wall, agreed);
         }
-        if (bearsOut(wall, agreed) && confirmations.grantUpTo(answer.requests())) {
-            nearest = Set.of(peer);
+        if (bearsOut(wall, agreed) && confirmations.borneOut(peer, answer.requests(), time.witnesses())) {
             time.setLacksWitness(false);
         }
     }

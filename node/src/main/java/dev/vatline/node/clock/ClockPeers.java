@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Chooses the nodes whose clocks a node reads. */
@@ -32,16 +31,31 @@ final class ClockPeers {
         return peers;
     }
 
-    /** Those that it asks to confirm the time. Turns wait for the first answer, so one is in its own region if any is. */
-    static Set<Integer> withNeighbour(int self, Charter charter, Set<Integer> peers) {
-        List<Member> members = charter.map().nodes();
-        Predicate<Member> isNear =
-                node -> node.region().equals(members.get(self).region());
+    /** Those that it asks to confirm the time. Turns wait for the first answers, so enough are in its own region if it has them. */
+    static Set<Integer> withNeighbours(int self, Charter charter, Set<Integer> peers) {
+        List<Integer> neighbours = neighbours(self, charter);
+        long lacking = Math.max(1, wideCircle(self, charter))
+                - peers.stream().filter(neighbours::contains).count();
         Set<Integer> all = new TreeSet<>(peers);
-        if (peers.stream().map(members::get).noneMatch(isNear)) {
-            others(self, charter).limit(1).filter(isNear).forEach(node -> all.add(node.id()));
-        }
+        neighbours.stream()
+                .filter(node -> !peers.contains(node))
+                .limit(Math.max(0, lacking))
+                .forEach(all::add);
         return all;
+    }
+
+    /** How many others it must read, so that two clocks are not most of them. Zero if its region has too few. */
+    static int wideCircle(int self, Charter charter) {
+        int neighbours = neighbours(self, charter).size();
+        return neighbours < 3 ? 0 : Math.min(neighbours, 4);
+    }
+
+    private static List<Integer> neighbours(int self, Charter charter) {
+        String region = charter.map().nodes().get(self).region();
+        return others(self, charter)
+                .takeWhile(node -> node.region().equals(region))
+                .map(Member::id)
+                .toList();
     }
 
     private static Stream<Member> others(int self, Charter charter) {

@@ -30,6 +30,11 @@ public final class ClusterTime {
     private final AtomicLong dispelledDoubts = new AtomicLong();
     private volatile long confirmedUntilMillis;
 
+    /** The latest of the doubts that came with news from outside. */
+    private final AtomicLong lastNews = new AtomicLong();
+
+    private volatile int witnesses = 1;
+
     public ClusterTime(Loop loop) {
         offsetMillis = wallOffsetMillis(loop);
         comparedMillis = offsetMillis;
@@ -89,6 +94,25 @@ public final class ClusterTime {
     /** Comes before any input that may be from a later time than this node's. */
     void doubt() {
         doubts.incrementAndGet();
+    }
+
+    /** As {@link #doubt}, for input whose effects can travel on to another node that has slept too. */
+    void doubtAfterNews() {
+        lastNews.accumulateAndGet(doubts.incrementAndGet(), Math::max);
+    }
+
+    /** Where one witness is enough, only one node is taken to have slept, and every other sees that from its packets. */
+    boolean hasUnconfirmedNews() {
+        return witnesses > 1 && dispelledDoubts.get() < lastNews.get();
+    }
+
+    /** How many peers must bear the time out. */
+    int witnesses() {
+        return witnesses;
+    }
+
+    void setWitnesses(int needed) {
+        witnesses = needed;
     }
 
     boolean isInDoubt(Loop loop) {

@@ -11,6 +11,9 @@ import dev.vatline.platform.Loop;
  * whole node, since its kernels call each other.
  */
 public final class KernelClock implements TimeWitness {
+    /** Bounds the questions of a node whose clients never pause. */
+    private static final long NEWS_GAP_NANOS = 5_000_000;
+
     private final ClusterTime time;
     private final Loop loop;
     private final Runnable whenAnswered;
@@ -19,6 +22,7 @@ public final class KernelClock implements TimeWitness {
     /** A cluster's only node starts by its own clock, as may the leader before it have done. */
     private boolean doubtsOutage;
 
+    private boolean isConfirmingNews;
     private long sent;
     private long wanted;
     private long answered;
@@ -37,13 +41,34 @@ public final class KernelClock implements TimeWitness {
 
     /** The time for this kernel's packets, or zero if the node cannot vouch for it. */
     public long sureMillis() {
-        return time.isSure(loop) ? Math.max(0, nowMillis()) : 0;
+        return time.isSure(loop) && !time.hasUnconfirmedNews() ? Math.max(0, nowMillis()) : 0;
     }
 
     /** Comes before a packet from a kernel, with the {@link #sureMillis} of its sender. One that is far behind may have slept too. */
     public void heard(long sureMillis) {
-        if (sureMillis == 0 || Math.abs(sureMillis - nowMillis()) > ClusterTime.TOLERANCE_MILLIS) {
+        long aheadMillis = sureMillis - nowMillis();
+        if (aheadMillis > ClusterTime.TOLERANCE_MILLIS) {
+            hearNews();
+        } else if (sureMillis == 0 || aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
             doubt();
+        }
+    }
+
+    /** Comes before input from someone who may have stayed awake. Until the time is confirmed, this node's packets vouch for none. */
+    public void hearNews() {
+        time.doubtAfterNews();
+        confirmNews();
+    }
+
+    private void confirmNews() {
+        if (!isConfirmingNews && time.hasUnconfirmedNews()) {
+            isConfirmingNews = true;
+            time.confirm(
+                    loop,
+                    () -> loop.execute(() -> loop.schedule(NEWS_GAP_NANOS, () -> {
+                        isConfirmingNews = false;
+                        confirmNews();
+                    })));
         }
     }
 

@@ -191,7 +191,7 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
-        clock.doubt();
+        clock.hearNews();
         boolean isBulk = packet.length > SMALL_PACKET_BYTES;
         pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
@@ -211,6 +211,7 @@ public final class KernelDriver {
 
     /** Makes an operator's change, and gives its result to {@code then} once it has committed. */
     public void change(Predicate<Kernel> change, Consumer<Boolean> then) {
+        clock.hearNews();
         tell(_ -> {
             boolean result = change.test(kernel);
             afterNextSeal.add(() -> then.accept(result));

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -186,6 +185,10 @@ class ClocksTest {
         assertThat(health().problems()).contains("east-0 has found no other clock that agrees with its own");
 
         world.node(other).restart();
+        assertThat(world.runUntil(() -> !world.node("east-0").drivers().isEmpty(), Duration.ofSeconds(30)))
+                .isTrue();
+        // Turns that use time need a second witness.
+        world.node("west-2").restart();
         assertThat(notes()).hasSize(2);
         assertOnTime();
     }
@@ -366,8 +369,31 @@ class ClocksTest {
         assertLastsItsTime(Duration.ZERO);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4,1,0", "4,3,0", "4,3,1", "6,1,0", "6,1,1", "6,3,0", "6,3,1"})
+    void twoSleepersVouchForEachOtherNeitherByAnswersNorByCalls(int nodes, int replicas, int kernel) {
+        start(threeNodes().nodesPerRegion(nodes).replicas(replicas));
+        desk = client.await(
+                client.create("other", Desk.class, Blueprint.of(Clerk.class).onKernel(kernel)));
+        world.run(Duration.ofSeconds(16));
+        assertOnTime();
+        world.run(Duration.ofMillis(100));
+        assertOnTime();
+        world.suspend(world.nodes().subList(0, 2), TWO_DAYS);
+
+        Instant woke = world.now();
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofSeconds(20));
+        if (nodes == 4) {
+            // Two clocks against two decide nothing, so a sleeper that still leads waits until its clock is set.
+            world.heal();
+            world.run(Duration.ofSeconds(20));
+        }
+
+        assertThat(time.get()).isAfter(woke.minusSeconds(1));
+    }
+
     @Test
-    @ExpectedToFail(value = "each confirms the other's stale time", withExceptions = AssertionError.class)
     void twoOfSixNodesThatWereSuspendedTogetherSeeTheTrueTime() {
         start(threeNodes().nodesPerRegion(6));
         world.run(Duration.ofSeconds(16));
