@@ -44,8 +44,10 @@ A slow answer from a connected client is only noted, since programs may answer l
 | `vats`, for comparison | 49,200 | 39 | |
 | `service`, scanning for a lane's next call | 6,500 | 219 | 29 |
 | `service`, with a link to it | 7,700 | 215 | 29 |
+| `service`, with this release's cheaper rows and values too | 8,500 | 169 | 31 |
 | `service-post`, scanning | 4,800 | 417 | 66 |
 | `service-post`, with a link | 5,100 | 441 | 66 |
+| `service-post`, with the cheaper rows and values too | 5,100 | 448 | 76 |
 
 The aims were 20,000 through Java workers and 5,000 over HTTP. The first is missed. One service is one vat, so it has one loop, and that loop was full. In a profile the scans took a fifth of it, but the links add rows, and the processor time shows no clear gain.
 A call still costs two turns, a promise, and five or six rows that are written and deleted. Several services in different kernels do not share that limit.
