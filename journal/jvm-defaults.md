@@ -35,7 +35,8 @@ G1 also lets the young generation grow until pauses reach its aim, and the usual
 | The same: cores a node, from 30 to 50 s | 0.471 | 0.436 |
 | The watchdog looks every 20 ms between turns, light: its ms a second | 9 | 2 |
 
-Lower thresholds save no compiling. They do it sooner, so a node is slower in its first half minute and then quick sooner. With them, the JVM's usual inlining kept the compiler at 0.67 cores.
+Lower thresholds save no compiling. They do it sooner, so a node is slower in its first half minute and then quick sooner.
+A start took 4.2 and 4.3 s of processor time, against 3.0 and 3.4. With them, the JVM's usual inlining kept the compiler at 0.67 cores.
 Only the first compiler made the loop a third slower, even at light load. Netty now uses `Unsafe`, and no longer saves memory in a heap of 512 MiB, which took 0.7% of a profile. Neither showed by itself.
 
 The watchdog's longer look applies in full from a heap of 512 MiB. A runaway call into the JDK is noticed up to 15 ms later there.

@@ -18,3 +18,4 @@ Both nodes shared those cores, so one node with six to itself might do better wi
 The number never falls, since kernels are not merged. A smaller node that joins later is given the same share, on fewer threads, with limits on memory that were worked out for its own number.
 
 A kernel's loop is its number modulo the loops. Dealt out in turn, the six kernels of each of three nodes would have shared two loops, so the planner prefers a node whose loop is free.
+A restore still deals them out in turn, unless `kernels_per_node` is set.
