@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -23,9 +25,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
+    interface Errand extends Remote {
+        Promise<Instant> timeAt(Desk desk);
+    }
+
+    static final class Runner extends Durable<Void> implements Errand {
+        @Override
+        public Promise<Instant> timeAt(Desk desk) {
+            return desk.time();
+        }
+    }
+
     private static final Duration TWO_DAYS = Duration.ofDays(2);
     private static final Duration HOUR = Duration.ofHours(1);
 
@@ -391,6 +405,29 @@ class ClocksTest {
         }
 
         assertThat(time.get()).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the caller's packet has no time, so it is no news to the first sleeper",
+            withExceptions = AssertionError.class)
+    void norDoTwoSleepersForACallThatComesThroughANodeThatIsAwake() {
+        world = threeNodes().nodesPerRegion(6).replicas(1).start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(3))
+                .client();
+        desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(1)));
+        Errand errand = client.await(
+                client.create("errand", Errand.class, Blueprint.of(Runner.class).onKernel(0)));
+        world.run(Duration.ofSeconds(16));
+        for (int call = 0; call < 2; call++) {
+            client.await(errand.timeAt(desk));
+            world.run(Duration.ofSeconds(1));
+        }
+        world.suspend(world.nodes().subList(0, 2), TWO_DAYS);
+
+        Instant woke = world.now();
+        assertThat(client.await(errand.timeAt(desk))).isAfter(woke.minusSeconds(1));
     }
 
     @Test
