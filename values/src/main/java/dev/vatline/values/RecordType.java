@@ -71,8 +71,6 @@ public final class RecordType {
         return tag;
     }
 
-    /** Null past the last component. */
-    @Nullable
     /** Whether its constructor is known to do nothing but keep its arguments. */
     public boolean isPlain() {
         return isPlain;

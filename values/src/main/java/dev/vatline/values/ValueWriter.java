@@ -189,6 +189,7 @@ public final class ValueWriter {
         references.add(name);
     }
 
+    @SuppressWarnings("IfChainToSwitch")
     public void value(@Nullable Object value) {
         count();
         // The usual values are told apart here, since a switch on types costs more than writing them.
@@ -221,6 +222,7 @@ public final class ValueWriter {
         }
     }
 
+    @SuppressWarnings("IfChainToSwitch")
     private void compound(Object value) {
         int offset = out.size();
         int mutableCount = repeats == null ? 0 : repeats.mutableCount();

@@ -17,7 +17,8 @@ public record KeySweep(Keys keys, long nowMillis, long lifetimeMillis) {
     public static final int PAGE_KEYS = 128;
 
     private static final int PASSES_IN_A_LIFETIME = 8;
-    /** The step waits behind requests, so under load it would fall ever further behind them. One new key in this many sweeps a page too. */
+    /** The step waits behind requests, so under load it would fall ever further behind them. One new key in this many sweeps a page too.
+     * It is odd, as the hashes that it divides are. */
     private static final int NEW_KEYS_FOR_A_PAGE = 31;
     /** A plain result of up to this size is kept in its key's row. */
     private static final int RESULT_BYTES = 1024;
