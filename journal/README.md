@@ -91,6 +91,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 |---|---|
 | [Services](services.md) | Calling the outside through a vat that queues, and showing calls that nobody answers |
 | [Values](values.md) | Encoding messages and fields |
+| [A turn's cost](turn-cost.md) | Generated accessors, and why objects are still decoded for each turn |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
 | [Trusted programs](trusted-programs.md) | Why nodes have no class path, who may skip the checks, and adopting a release's vats |
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
@@ -114,6 +115,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
 | [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result |
+| [Small keys](small-keys.md) | One row for an idempotency key, expiry in passes, and why a POST stays slow |
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |

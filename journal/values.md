@@ -13,7 +13,7 @@ anything.
   so it cannot disagree with the reader about what a type contains.
 - *Keeping objects in memory between turns.* Not built. A turn that throws would have to restore them, and the kernel would
   have to say when a batch was lost. Loading from the saved bytes each time makes "a failed turn leaves no trace" true by
-  construction, and it turned out to be cheap enough.
+  construction, and it turned out to be cheap enough. A [later trial](turn-cost.md#why-objects-are-still-decoded-for-each-turn) agreed.
 
 **Measured** with `TurnCost` (processor time, median of seven rounds, three runs on a busy 32-core machine):
 
