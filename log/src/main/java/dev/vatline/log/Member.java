@@ -11,6 +11,7 @@ import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Message.Alive;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
@@ -24,8 +25,10 @@ import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
+import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
+import dev.vatline.log.rejoin.ReserveCall;
 import dev.vatline.log.rejoin.RollCall;
 import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.release.ReleaseReceiver;
@@ -46,6 +49,8 @@ final class Member {
 
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
+    /** An introduction may be lost, so it is repeated this often. */
+    private static final int INTRODUCTION_TICKS = 100;
 
     private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -63,6 +68,7 @@ final class Member {
     private final Applier applier;
     private final Scrub scrub;
     private final RollCall rollCall;
+    private final ReserveCall reserve;
     private final RejoinRules rules;
     private final Raft raft;
     private final LeaderWatch watch;
@@ -78,6 +84,11 @@ final class Member {
     private long answers;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
+    /** The term, and the index of the members, when they were last told of this life. */
+    private @Nullable LogPosition introduced;
+
+    private int ticksSinceIntroduced;
+
     private boolean isApplyScheduled;
 
     /**
@@ -98,7 +109,8 @@ final class Member {
 
         long generation = recovery.generation();
 
-        writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::afterSync);
+        writer = new LogWriter(
+                scope, recovery.files(), context.tuning(), context.random(), this::noteSync, this::afterSync);
         log = writer.log();
         store = new ReplicaRows(
                 scope,
@@ -110,7 +122,8 @@ final class Member {
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);
         rollCall = new RollCall(context.self(), context.wishes(), floor);
-        rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
+        reserve = new ReserveCall(context.self(), context.peers(), rollCall);
+        rules = new RejoinRules(context.self(), writer, floor, rollCall, reserve, context.wishes());
         raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
         watch = new LeaderWatch(scope, context.peers(), this::abandonLeader);
         snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, raft, installer));
@@ -118,6 +131,8 @@ final class Member {
     }
 
     void start() {
+        noteSync();
+        introduce();
         // Before the first poll goes out, since that tells the other founders that this one has joined.
         noteIfRepaired();
         applier.hurry(writer.commitIndex());
@@ -172,7 +187,7 @@ final class Member {
                 floor.receive(member, answer);
                 rollCall.receive(member, answer);
             }
-            case SnapshotProgress _, SnapshotPart _ -> {}
+            case SnapshotProgress _, SnapshotPart _, Alive _ -> {}
         }
         advance();
     }
@@ -186,9 +201,11 @@ final class Member {
         }
         if (leader() == Replica.NOBODY) {
             rollCall.tick(this::newGate);
+            reserve.tick(log.members());
         } else if (term == null) {
             watch.tick(leader());
         }
+        introduce();
         snapshots.tick(raft.term());
         store.tick();
         scrub.tick();
@@ -249,18 +266,22 @@ final class Member {
         if (!absentFounders().isEmpty()) {
             String problem = "the group is new, and its first election waits for members " + absentFounders()
                     + ". Overriding the gate starts it without them.";
-            return ReplicaStatus.waiting(problem, absentFounders(), 0);
+            return ReplicaStatus.waiting(problem, Doubt.TOO_FEW_VOTERS, absentFounders(), 0);
         }
         List<Integer> absent = rollCall.absent(log.members());
         if (floor.isOverridden() && rollCall.canGoOnAlone(absent, log.members())) {
             String problem = "members " + absent + " are most of its voters, so an override cannot go on without them."
                     + " Start one of them again, even with an empty disk.";
-            return ReplicaStatus.waiting(problem, List.of(), raft.term());
+            return ReplicaStatus.waiting(problem, Doubt.TOO_FEW_VOTERS, List.of(), raft.term());
         }
         if (!absent.isEmpty() && rollCall.needsOverride(log.members()) && !floor.isOverridden()) {
             String problem = "an election needs members " + absent
                     + ". Overriding the gate goes on without them, and loses nothing if this disk is current.";
-            return ReplicaStatus.waiting(problem, absent, raft.term());
+            return ReplicaStatus.waiting(
+                    problem,
+                    reserve.awaitsPermit(log.members()) ? Doubt.NO_PERMIT : Doubt.TOO_FEW_VOTERS,
+                    absent,
+                    raft.term());
         }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
@@ -272,6 +293,7 @@ final class Member {
         return new ReplicaStatus(
                 term != null && term.isLeading() ? ReplicaStatus.Role.LEADER : follower,
                 problem(),
+                Doubt.NONE,
                 List.of(),
                 raft.term(),
                 raft.leader(),
@@ -329,10 +351,17 @@ final class Member {
     private void reply(int member, Ask ask) {
         releases.distrust(member);
         answers++;
+        context.peers().send(member, new Alive(context.note().life()));
         if (term == null && writer.unfinishedWriteNanos() > HUNG_DISK_NANOS) {
-            context.peers().send(member, answer(ask.nonce(), writer.syncedIndex()));
+            context.peers()
+                    .send(
+                            member,
+                            answer(
+                                    ask.nonce(),
+                                    writer.syncedIndex(),
+                                    context.note().knows(member)));
         } else {
-            Answer answer = answer(ask.nonce(), log.lastIndex());
+            Answer answer = answer(ask.nonce(), log.lastIndex(), context.note().knows(member));
             writer.afterSync(() -> context.peers().send(member, answer));
         }
     }
@@ -353,6 +382,24 @@ final class Member {
     private void abandonLeader() {
         raft.abandonLeader();
         advance();
+    }
+
+    private void noteSync() {
+        LogPosition synced = synced();
+        context.note().record(pledge().term(), floor.isAbove(synced) ? LogPosition.ORIGIN : synced);
+    }
+
+    /** Lets the other members vouch for this replica if it restarts. */
+    private void introduce() {
+        LogPosition now = new LogPosition(log.members().index(), raft.term());
+        if (!now.equals(introduced) || ++ticksSinceIntroduced == INTRODUCTION_TICKS) {
+            ticksSinceIntroduced = 0;
+            introduced = now;
+            log.members().withReserveVoting().all().stream()
+                    .filter(member -> member != context.self())
+                    .forEach(member -> context.peers()
+                            .send(member, new Alive(context.note().life())));
+        }
     }
 
     private void afterSync() {
@@ -460,10 +507,14 @@ final class Member {
     }
 
     private RejoinCheck newGate() {
-        return new RejoinCheck(context.self(), answer(context.random().nextLong(), log.lastIndex()), context.peers());
+        return new RejoinCheck(
+                context.self(),
+                answer(context.random().nextLong(), log.lastIndex(), false),
+                context.note(),
+                context.peers());
     }
 
-    private Answer answer(long nonce, long lastIndex) {
+    private Answer answer(long nonce, long lastIndex, boolean knowsAsker) {
         return new Answer(
                 nonce,
                 raft.term(),
@@ -474,8 +525,9 @@ final class Member {
                 pledge().isImpaired(),
                 false,
                 log.membersAt(lastIndex),
-                log.membersAt(writer.commitIndex()).voters(),
-                context.wishes().mapVersion());
+                log.membersAt(writer.commitIndex()),
+                context.wishes().mapVersion(),
+                knowsAsker);
     }
 
     private Readiness readiness() {

@@ -16,6 +16,7 @@ import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.rejoin.LoneVoterCheck;
+import dev.vatline.log.rejoin.MemoryNote;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.Mark;
@@ -76,6 +77,10 @@ final class OpenReplica implements Replica {
     @Override
     public void receive(int sender, byte[] packet) {
         Message message = Packets.decode(packet);
+        if (phase instanceof Closed) {
+            return;
+        }
+        context.note().heard(sender, message);
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> member.receive(sender, message));
         } else if (phase instanceof Waiting waiting) {
@@ -263,12 +268,19 @@ final class OpenReplica implements Replica {
     }
 
     private void enterGate(Recovery recovery) {
+        long nonce = context.random().nextLong();
+        MemoryNote note = context.note();
+        if (!recovery.damage().isEmpty()
+                || recovery.files().pledge().isImpaired()
+                || !note.matches(recovery.files().log().last())) {
+            note.beginLife(nonce);
+        }
         Answer own = recovery.answer(
-                context.random().nextLong(),
-                beforeDamage == null ? 0 : beforeDamage.pledge.term(),
+                nonce,
+                beforeDamage == null ? note.term() : beforeDamage.pledge.term(),
                 context.wishes().mapVersion());
         LogPosition held = beforeDamage == null ? null : beforeDamage.synced;
-        RejoinCheck gate = new RejoinCheck(context.self(), own, held, context.peers());
+        RejoinCheck gate = new RejoinCheck(context.self(), own, held, note, context.peers());
         phase = new Waiting(recovery, gate, new Lender(context, scope, recovery), new ArrayList<>());
         tick();
     }
@@ -287,7 +299,9 @@ final class OpenReplica implements Replica {
     }
 
     private void pass(Waiting waiting) {
-        floor.raiseTo(waiting.gate());
+        if (!waiting.gate().hasForgottenNothing()) {
+            floor.raiseTo(waiting.gate());
+        }
         pass(waiting, waiting.pledge());
     }
 
@@ -319,6 +333,7 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving && solitude.isChallengedBy(context.wishes())) {
             restart(new Busy(Role.OPENING, ""), 0, () -> {});
             memory = null;
+            context.note().record(0, LogPosition.ORIGIN);
         }
     }
 

@@ -156,8 +156,9 @@ final class Recovery {
                 isDamaged || files.pledge().isImpaired(),
                 isDamaged && !files.hasNoTerm(),
                 log.members(),
-                log.membersAt(files.commitIndex()).voters(),
-                mapVersion);
+                log.membersAt(files.commitIndex()),
+                mapVersion,
+                false);
     }
 
     /** Whether its log may have entries that damage keeps it from using, and is not known to differ from its group's. */

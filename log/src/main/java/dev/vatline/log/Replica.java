@@ -5,9 +5,11 @@ import dev.vatline.base.Rows;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
+import dev.vatline.log.rejoin.MemoryNote;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -46,6 +48,9 @@ public interface Replica {
         default boolean isPaused(int member) {
             return false;
         }
+
+        /** Asks the keepers for a permit, or for {@link Permit#NONE}. If they answer, {@code then} gets the one that stands, as of some time after this call. */
+        default void askKeepers(Permit wanted, Consumer<Permit> then) {}
 
         /** Whether any node of a member's region has just been heard. It is only a hint. */
         default boolean isRegionHeard(int member) {
@@ -91,13 +96,21 @@ public interface Replica {
             }
 
             @Override
+            public void askKeepers(Permit wanted, Consumer<Permit> then) {
+                transport.askKeepers(wanted, then);
+            }
+
+            @Override
             public boolean isRegionHeard(int member) {
                 return transport.isRegionHeard(member);
             }
         };
         RandomGenerator random = new SplittableRandom(identity.seed());
+        MemoryNote note = new MemoryNote(storage.memory().page(identity.group()));
         return new OpenReplica(
-                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
+                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), note, random),
+                loop,
+                storage);
     }
 
     /**

@@ -60,7 +60,10 @@ public sealed interface Message {
     record TakeOver(int term, LogPosition last) implements Election {}
 
     /** A replica at the gate asks what a peer has. */
-    record Ask(long nonce) implements Message {}
+    record Ask(long nonce, long life) implements Message {}
+
+    /** The sender is past the gate. Its life is a number that it keeps for as long as its machine's memory vouches for its disk. */
+    record Alive(long life) implements Message {}
 
     /**
      * What a replica has on its disk.
@@ -69,8 +72,9 @@ public sealed interface Message {
      * @param isLeader whether it has won its term, and has not heard that it has ended
      * @param isDamaged whether it found damage, as opposed to an empty disk
      * @param members the latest in its log
-     * @param settledVoters the latest that it knows to be committed
+     * @param settled the latest that it knows to be committed
      * @param mapVersion the version of the cluster's map that its node has
+     * @param knowsAsker whether it has seen the asker past the gate in this life, and in no other since
      */
     record Answer(
             long nonce,
@@ -82,8 +86,9 @@ public sealed interface Message {
             boolean isImpaired,
             boolean isDamaged,
             Members members,
-            List<Integer> settledVoters,
-            long mapVersion)
+            Members settled,
+            long mapVersion,
+            boolean knowsAsker)
             implements Message {
         /**
          * Whether this log has a member all alone, and another shows that the member went on to give others a vote. Not if an
@@ -97,7 +102,7 @@ public sealed interface Message {
                     && !other.members.voters().equals(members.voters());
         }
 
-        public Answer inReplyTo(Ask ask, long currentMapVersion) {
+        public Answer inReplyTo(Ask ask, long currentMapVersion, boolean isKnown) {
             return new Answer(
                     ask.nonce(),
                     term,
@@ -108,8 +113,9 @@ public sealed interface Message {
                     isImpaired,
                     isDamaged,
                     members,
-                    settledVoters,
-                    currentMapVersion);
+                    settled,
+                    currentMapVersion,
+                    isKnown);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import java.util.List;
 import java.util.NavigableSet;
@@ -18,31 +19,37 @@ import org.jspecify.annotations.Nullable;
  * Keeps a restarted replica out of its group until it knows the most that it could have forgotten. An old disk looks
  * like any other, so every restart is suspect. Whatever this replica acknowledged or voted for, some other voter has
  * too: so it asks them all, takes their highest term with its vote spent, and then backs no log behind their best.
+ *
+ * <p>Two kinds of replica need fewer answers: one whose {@link MemoryNote} shows that it has forgotten nothing, and a reserve.
  */
 public final class RejoinCheck {
     private static final int STRANGERS = 16;
+    private static final int ROUNDS_PER_QUESTION = 3;
 
     private final int self;
     private final Answer own;
     private final Peers peers;
+    private final MemoryNote note;
     private final Answers answers;
     private final NavigableSet<Integer> strangers = new TreeSet<>();
     private List<Integer> wanted = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private long mapVersion;
+    private int rounds;
     private boolean mayFound = true;
     private boolean majorityMayFound;
 
     /** @param own what this replica has, with a nonce that it has never used */
-    public RejoinCheck(int self, Answer own, Peers peers) {
-        this(self, own, null, peers);
+    public RejoinCheck(int self, Answer own, MemoryNote note, Peers peers) {
+        this(self, own, null, note, peers);
     }
 
     /** @param held the end of its log before it met damage, if it remembers that and had forgotten nothing until then */
-    public RejoinCheck(int self, Answer own, @Nullable LogPosition held, Peers peers) {
+    public RejoinCheck(int self, Answer own, @Nullable LogPosition held, MemoryNote note, Peers peers) {
         this.self = self;
         this.own = own;
+        this.note = note;
         this.peers = peers;
         this.answers = new Answers(self, own, held);
         this.mapVersion = own.mapVersion();
@@ -62,7 +69,11 @@ public final class RejoinCheck {
         asked.addAll(strangers);
         asked.remove(self);
 
-        asked.forEach(member -> peers.send(member, new Ask(own.nonce())));
+        asked.forEach(member -> peers.send(member, new Ask(own.nonce(), note.life())));
+        // The keepers answer with a commit, and most gates open in their first round.
+        if (rounds++ % ROUNDS_PER_QUESTION == 1 && answers.awaitKeepers()) {
+            peers.askKeepers(Permit.NONE, answers::put);
+        }
     }
 
     public void receive(int member, Message message) {
@@ -76,22 +87,30 @@ public final class RejoinCheck {
             return;
         }
         if (message instanceof Ask ask) {
-            peers.send(member, own.inReplyTo(ask, mapVersion));
+            peers.send(member, own.inReplyTo(ask, mapVersion, note.knows(member)));
         }
         if (!answers.has(member) && strangers.size() < STRANGERS && strangers.add(member)) {
-            peers.send(member, new Ask(own.nonce()));
+            peers.send(member, new Ask(own.nonce(), note.life()));
         }
     }
 
     public boolean isOpen() {
-        return awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !answers.showNoEntries());
+        return hasForgottenNothing()
+                || (awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !answers.showNoEntries()));
+    }
+
+    /** Whether its restart is known to have been no worse than a pause. */
+    public boolean hasForgottenNothing() {
+        return isNoted() && answers.showUnbrokenLife(own.members());
     }
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
     public List<Integer> awaited() {
         boolean canFound =
                 majorityMayFound && answers.showNoEntries() && own.members().isMajority(answers::has);
-        return canFound || answers.leader().filter(this::showsNoVote).isPresent()
+        return canFound
+                        || answers.showIdleReserve()
+                        || answers.leader().filter(this::showsNoVote).isPresent()
                 ? List.of()
                 : required().stream().filter(member -> !answers.has(member)).toList();
     }
@@ -105,13 +124,23 @@ public final class RejoinCheck {
         return answers.ofOthers().findAny().isPresent();
     }
 
+    public Doubt doubt() {
+        if (answers.awaitKeepers()) {
+            return Doubt.KEEPERS_SILENT;
+        }
+        return isNoted() ? Doubt.OTHER_MACHINE : Doubt.OLD_DISK;
+    }
+
     /** Why it is not open, for an operator. */
     public String problem() {
         String risk = " Overriding the gate resumes service, and loses any commits that ";
         if (!awaited().isEmpty()) {
             String doubt = own.last().term() == 0
                     ? "it has no data, and cannot know that its group is new"
-                    : "it has restarted, and cannot know that its disk is current";
+                    : isNoted()
+                            ? "it has restarted, and cannot know that its node has not run elsewhere"
+                            : "it has restarted, and cannot know that its disk is current";
+
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
         if (!mayFound && !mayHaveLostCommits()) {
@@ -139,6 +168,10 @@ public final class RejoinCheck {
         return new Pledge(term, vote, own.isImpaired());
     }
 
+    private boolean isNoted() {
+        return own.isAtGate() && note.matches(own.last());
+    }
+
     /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */
     private boolean mayHaveLostCommits() {
         return !majorityMayFound && answers.mayHaveLostCommits();
@@ -149,7 +182,7 @@ public final class RejoinCheck {
         Members members = leader.members();
         boolean hasCommitted = leader.committed().term() == leader.term();
         return !(hasCommitted ? members.voters() : members.all()).contains(self)
-                && !leader.settledVoters().contains(self);
+                && !leader.settled().voters().contains(self);
     }
 
     /**
@@ -180,12 +213,13 @@ public final class RejoinCheck {
     }
 
     /**
-     * All who may vote, by the best log: its voters, its former voters, and its learners, since one may have been promoted
+     * All who may vote, by the best log: its voters, its former voters, its reserve, and its learners, since one may have been promoted
      * and elected unheard. A lone voter takes part in every decision, and its change has committed once it is on its disk.
      */
     private NavigableSet<Integer> involved() {
         Members members = answers.best().members();
-        NavigableSet<Integer> involved = new TreeSet<>(members.voters().size() == 1 ? members.voters() : members.all());
+        NavigableSet<Integer> involved = new TreeSet<>(
+                members.voters().size() == 1 ? members.voters() : answers.withReserve(members.all(), members));
         if (!(isLone() && members.equals(own.members()))) {
             involved.addAll(answers.formerVoters());
         }

@@ -115,6 +115,15 @@ public final class RollCall {
         return List.copyOf(survivors);
     }
 
+    /** Whether this is one of two voters, the other is absent, and the reserve could vote for it. */
+    boolean needsReserve(Members members) {
+        if (asking == null || members.reserve() == null || !members.voters().contains(self)) {
+            return false;
+        }
+        Answer reserve = asking.answers().of(members.reserve().member());
+        return reserve != null && !reserve.isAtGate() && !absent(members).isEmpty() && hasBestLog(asking.answers());
+    }
+
     /** Whether some voters may be serving where they are. Those of one region usually cannot, if others are elsewhere. */
     public boolean canGoOnAlone(List<Integer> some, Members members) {
         return members.isMajority(some::contains)

@@ -93,7 +93,8 @@ public final class PeerRouter implements Channels.Events {
     }
 
     public LogTransport transportFor(int group, ControlPath control) {
-        return new LogTransport(group, channels, control, new LogCopies(group, channels, copies, random));
+        return new LogTransport(
+                group, channels, control, new LogCopies(group, channels, copies, random), routes, random);
     }
 
     public Releases releases() {

@@ -1,9 +1,13 @@
 package dev.vatline.simulator.machine;
 
+import dev.vatline.log.MachineMemory;
 import dev.vatline.log.Storage;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,9 @@ public final class SimulatedDisk {
     private static final long UNLIMITED = 1L << 60;
 
     private final RandomGenerator random;
+    /** The machine's memory, which lasts until the power fails. No image has it. */
+    private final Map<Integer, ByteBuffer> pages = new HashMap<>();
+
     private SimulatedFolder root = new SimulatedFolder();
     private long leastSyncNanos = 200_000;
     private long mostSyncNanos = 1_000_000;
@@ -44,7 +51,10 @@ public final class SimulatedDisk {
 
     /** What a process is given at its start. */
     public Storage storage() {
-        return new Storage(new Mount(this, root, "disk"), Mount.CHECKPOINTS);
+        return new Storage(
+                new Mount(this, root, "disk"),
+                Mount.CHECKPOINTS,
+                group -> pages.computeIfAbsent(group, MachineMemory.NONE::page));
     }
 
     /** Each sync takes a time in this range. Both can be zero. */
@@ -60,6 +70,7 @@ public final class SimulatedDisk {
     /** Loses any part of what was not synced: sectors, lengths, and the making, renaming and deleting of files. */
     public void losePower() {
         root.losePower(random);
+        pages.clear();
     }
 
     /**

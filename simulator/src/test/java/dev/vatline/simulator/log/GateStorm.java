@@ -31,6 +31,9 @@ final class GateStorm {
     private final SplittableRandom random;
     private final Group group;
     private final Keepers keepers;
+    /** Whether only processes are stopped, and not machines. */
+    private final boolean keepsMemory;
+
     private final Set<LogPosition> turningPoints = new HashSet<>();
     private final Map<Machine, List<Copy>> copies = new HashMap<>();
 
@@ -50,6 +53,8 @@ final class GateStorm {
                     IntStream.range(0, 6).mapToObj(id -> "region " + id % 3).toList();
         }
         group.ledger.valueBytes = 20;
+        group.keepsReserve = seed % 3 > 0;
+        keepsMemory = seed % 4 == 3;
         keepers = new Keepers(group, random.split());
         CommitCheck commits = new CommitCheck();
         group.tap = (link, packet) -> {
@@ -142,7 +147,7 @@ final class GateStorm {
         group.run(300);
         keepers.promptness = 1;
         group.machines.forEach(keepers::start);
-        keepers.stop(anyMachine());
+        stop(anyMachine());
         group.blocked.clear();
         group.run(30_000);
         group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.overrideGate());
@@ -266,8 +271,16 @@ final class GateStorm {
         }
     }
 
+    private void stop(Machine machine) {
+        if (keepsMemory) {
+            keepers.kill(machine);
+        } else {
+            keepers.stop(machine);
+        }
+    }
+
     private void blackOut() {
-        group.machines.forEach(keepers::stop);
+        group.machines.forEach(this::stop);
         group.machines.forEach(keepers::start);
     }
 
@@ -280,7 +293,7 @@ final class GateStorm {
                 group.blocked.clear();
                 group.isolate(machine.id);
             }
-            case 7 -> keepers.stop(machine);
+            case 7 -> stop(machine);
             case 8, 9 -> group.machines.forEach(keepers::start);
             case 10 -> blackOut();
             case 11 -> freeze(machine);
@@ -327,7 +340,7 @@ final class GateStorm {
             return false;
         }
         mayHarm = false;
-        keepers.stop(machine);
+        stop(machine);
         if (random.nextInt(4) == 0) {
             machine.disk.erase();
             machine.seat = keepers.first();

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,17 +23,18 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Two failures after which the replicas that are up have every commit, but cannot know it. An override resumes service and
- * loses nothing. That they go on without one is what is still wanted.
+ * Two failures after which the replicas that are up have every commit, and go on if they can know it. Where they cannot, an
+ * override resumes service and loses nothing.
  */
 class SecondFailureTest {
     enum Failures {
         AN_OUTAGE_AND_THEN_A_LOSS,
-        A_LOSS_AND_THEN_A_RESTART,
+        A_LOSS_AND_THEN_A_REBOOT,
         A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST
     }
 
     private static final Duration A_WHILE = Duration.ofSeconds(30);
+    private static final Duration SOON = Duration.ofSeconds(10);
 
     private World world;
     private Client client;
@@ -44,6 +48,39 @@ class SecondFailureTest {
         Operator operator = new Operator(world, "east");
         List.of(Charter.KEEPERS, 0).forEach(group -> operator.ask(new AdminRequest.OverrideGate(group)));
 
+        assertServes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, 0", "0, 1, 1000", "1, 0, 2000", "2, 1, 2900", "1, 2, 3100"})
+    void aLossAndThenARestartNeedNoOperator(int lost, int restarted, int millis) {
+        start(World.plan().regions("east"));
+        world.node("east-" + lost).destroy();
+        world.run(Duration.ofMillis(millis));
+        restart(world.node("east-" + restarted));
+
+        assertServesWithin(SOON);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, 1, true", "0, 1, 3, true", "1, 0, 15, true", "0, 2, 8, true", "2, 0, 6, false", "0, 1, 15, false"
+    })
+    void anOutageAndThenALossNeedNoOperatorOnNineNodes(int away, int lost, int seconds, boolean isGentle) {
+        start(World.plan());
+        loseDuringOutage(away, lost, seconds, isGentle ? SimulatedNode::stop : SimulatedNode::losePower);
+
+        assertServesWithin(SOON);
+    }
+
+    @Test
+    void aReserveWaitsForTheMapAndSaysSo() {
+        start(World.plan());
+        Cut outside = world.isolate("east");
+        loseDuringOutage(2, 1, 6, SimulatedNode::losePower);
+        world.run(A_WHILE);
+
+        assertThat(world.node("east-2").replicas()).allMatch(replica -> replica.doubt() == Doubt.KEEPERS_SILENT);
+        outside.mend();
         assertServes();
     }
 
@@ -61,26 +98,25 @@ class SecondFailureTest {
     }
 
     @Test
-    void aNodeThatStaysPausedDoesNotHoldUpARestart() {
+    void aNodeThatStaysPausedDoesNotHoldUpAReboot() {
         start(World.plan().regions("east"));
         world.node("east-2").pause();
         world.run(Duration.ofSeconds(17));
-        restart(world.node("east-1"));
+        reboot(world.node("east-1"));
 
         assertServes();
     }
 
     @Test
-    @ExpectedToFail("a paused node keeps its vote for 15 s, and a replica that restarts must hear every voter")
-    void norDoesItEarlyInItsPause() {
-        restartEarlyInAPause();
+    void aRestartEarlyInAnothersPauseNeedsNoOperator() {
+        earlyInAPause(SecondFailureTest::restart);
 
         assertServes();
     }
 
     @Test
-    void thatWaitEndsWhenThePausedNodeIsRestarted() {
-        restartEarlyInAPause();
+    void aRebootEarlyInAPauseGoesOnOnceThePausedNodeIsRestarted() {
+        earlyInAPause(SecondFailureTest::reboot);
         world.run(Duration.ofSeconds(20));
         restart(world.node("east-2"));
 
@@ -94,22 +130,22 @@ class SecondFailureTest {
         world.run(Duration.ofSeconds(5));
         world.node("east-2").losePower();
         world.run(Duration.ofSeconds(1));
-        restart(world.node("east-1"));
+        reboot(world.node("east-1"));
 
         assertServes();
     }
 
     @Test
-    @ExpectedToFail("a replica that has lost its vote gets it back only from both of the others")
-    void anOutageAndThenALossNeedNoOperator() {
+    @ExpectedToFail("the keepers are the same three nodes, so nobody can give a permit")
+    void anOutageAndThenALossNeedNoOperatorOnThreeNodes() {
         suffer(Failures.AN_OUTAGE_AND_THEN_A_LOSS);
         assertServes();
     }
 
     @Test
-    @ExpectedToFail("the restarted replica cannot tell its disk from an old one while the lost node still has a vote")
-    void aLossAndThenARestartNeedNoOperator() {
-        suffer(Failures.A_LOSS_AND_THEN_A_RESTART);
+    @ExpectedToFail("the rebooted replica cannot tell its disk from an old one while the lost node still has a vote")
+    void aLossAndThenARebootNeedNoOperator() {
+        suffer(Failures.A_LOSS_AND_THEN_A_REBOOT);
         assertServes();
     }
 
@@ -134,11 +170,11 @@ class SecondFailureTest {
         assertThat(new Operator(world, "south").health().problems()).noneMatch(problem -> problem.contains("map"));
     }
 
-    private void restartEarlyInAPause() {
+    private void earlyInAPause(Consumer<SimulatedNode> fault) {
         start(World.plan().regions("east"));
         world.node("east-2").pause();
         world.run(Duration.ofSeconds(9));
-        restart(world.node("east-1"));
+        fault.accept(world.node("east-1"));
     }
 
     private void suffer(Failures failures) {
@@ -151,9 +187,9 @@ class SecondFailureTest {
                 world.node("east-1").destroy();
                 world.node("east-2").restart();
             }
-            case A_LOSS_AND_THEN_A_RESTART -> {
+            case A_LOSS_AND_THEN_A_REBOOT -> {
                 world.node("east-2").destroy();
-                restart(world.node("east-1"));
+                reboot(world.node("east-1"));
             }
             case A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST -> {
                 new Operator(world, "east").amend(new Amendment.Drain("east-0"));
@@ -178,9 +214,25 @@ class SecondFailureTest {
         node.restart();
     }
 
+    private static void reboot(SimulatedNode node) {
+        node.losePower();
+        node.restart();
+    }
+
+    private void loseDuringOutage(int away, int lost, int seconds, Consumer<SimulatedNode> outage) {
+        outage.accept(world.node("east-" + away));
+        world.run(Duration.ofSeconds(seconds));
+        world.node("east-" + lost).destroy();
+        world.node("east-" + away).restart();
+    }
+
     private void assertServes() {
+        assertServesWithin(Duration.ofMinutes(3));
+    }
+
+    private void assertServesWithin(Duration limit) {
         Promise<Long> next = tally.count(2);
-        assertThat(world.runUntil(next::isSettled, Duration.ofMinutes(3)))
+        assertThat(world.runUntil(next::isSettled, limit))
                 .as("the call is answered")
                 .isTrue();
         assertThat(client.await(next)).isEqualTo(2);

@@ -1,0 +1,69 @@
+# Two intact replicas of three go on
+
+**The problem.** On 36 real nodes, a kernel waited for an `override` in 8 trials of 8 if one of its nodes was down, even gently, and another was lost before it returned. Every rolling restart opened that window.
+It also waited in 5 of 6 if a node restarted within three seconds of another's loss. The overrides lost nothing.
+
+**No rule ends every such wait.** Copy B's disk after its last word to any witness. Let A and B commit without C. Silence A, and reboot B on the copy. B, C and the witness see just what an honest reboot shows.
+So the evidence must join every commit, or the wait must stay.
+
+| Option | Verdict |
+|---|---|
+| Assume that disks never go back | One old disk would lose commits. |
+| A silent voter keeps its vote | Every reboot beside a dead node would wait, [for hours instead of seconds](bug-second-failure-needs-an-operator.md). |
+| **A note in the machine's memory** | Chosen. It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
+| **A permit from the keepers** | Chosen. It costs one commit of the map, and only after a second failure. |
+| Voters save on disk which processes they let in | Not needed. A peer that has forgotten just does not vouch, so its own note in memory will do. |
+
+## The note
+
+A disk that matches its note has all that was acknowledged from that machine, so the restart is plain Raft's. The hole is a node that has meanwhile run on another machine: the first one's disk and memory then agree, and both are old.
+So each unbroken run of notes has a random **life**. Peers learn a life only from a replica that is past the gate, and forget it when that member asks under another.
+The other machine had to ask one of any majority, unless the node had lost its vote. So a peer vouches only if it knows of no committed change of members that the asker lacks.
+
+## The reserve
+
+When one of three voters is removed for silence, the entry names it as the **reserve**. Commits need both of the others, so any two of the three are a safe electorate, and they have every commit.
+Raft needs no permit for that. The gate does: it skips a silent reserve, which is wrong if a voter went on with it and then forgot. So the keepers record the permit first.
+
+- The log says whether there is a reserve, and not the map, since an old disk has an old map.
+- The winner gives the reserve its vote back, which is an ordinary change by one member. The lost voter then becomes the reserve in turn.
+- The reserve of a change that may not have committed still counts, like a former voter.
+- A reserve that has rebooted needs only one voter, if the other has no permit and there is no learner to promote. That is why each reserve gets only one permit.
+
+The price is that a machine which reboots beside a dead node waits for the map's leader. So a kernel on the keepers' own nodes, which could gain nothing, keeps no reserve.
+An `override map` that loses commits can lose a permit. An old disk of that kernel at the same time could then go unnoticed.
+
+## The model
+
+`GateModel` came before the code. It has four nodes, votes that are cast one by one, followers that commit what their leader has not synced, learners, promotions and removals. One disk goes back, or one node runs elsewhere and returns.
+Its gates hear all their answers at once, and it has no shared votes, deleted copies or leader's excuse. The storms have those, on the real code.
+
+A full search was the plan, but each further entry multiplies the states by about 25, and one entry, election and restart already make a million. So it searches those fully, and walks at random through histories of six entries, four elections and four restarts.
+None of 1,500,000 walks lost a commit.
+
+| Without the rule that | First walk that fails |
+|---|---|
+| The disk matches the note | 244 |
+| A voter asks the keepers | 2,171 |
+| Peers know the life | 4,760 |
+| A former reserve counts | 5,329 |
+| A reserve that is a learner hears both voters | 15,669 |
+| There is one permit | 21,573 |
+| Peers know of no later members | 506,610 |
+| The reserve asks the keepers | 870,040 |
+
+The last two show that a hole as deep as those could escape that many walks.
+
+## What went wrong on the way
+
+- Four early walks lost a commit with every rule. The model let a candidate go on collecting votes after it had followed a leader, which `Raft` does not.
+- A life was first announced only at each new term or change of members. Two of 1,000 runs of `SecondFailureStorm` lost that packet in a cut, and a later restart waited. It is now repeated every ten seconds.
+
+## What still waits
+
+| Case | Why |
+|---|---|
+| A machine reboots while a lost or frozen node still has its vote | The argument above. |
+| An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
+| The last voter restarts before the reserve has its vote back | Only the lost voter would know that it had run elsewhere. |
+| A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |

@@ -1,0 +1,407 @@
+package dev.vatline.log.rejoin;
+
+import static dev.vatline.log.rejoin.ModelState.REPLICAS;
+
+import dev.vatline.log.rejoin.ModelState.Copy;
+import dev.vatline.log.rejoin.ModelState.Entry;
+import dev.vatline.log.rejoin.ModelState.Seats;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Searches the histories of one group on four nodes for a lost commit, or two leaders of a term. Each vote, copy and
+ * change of members is a step of its own, and followers can commit what their leader has not synced. Any replica may be silent,
+ * since a step needs only those that it names. One disk may go back, or one node run on another machine and return.
+ *
+ * <p>A gate hears all its answers at once. There are no shared votes, and no damaged or deleted copies.
+ */
+final class GateModel {
+    enum Rule {
+        MEMORY_MATCHES_DISK,
+        PEERS_KNOW_THE_LIFE,
+        PEERS_HAVE_THE_SAME_MEMBERS,
+        VOTER_ASKS_KEEPERS,
+        RESERVE_ASKS_KEEPERS,
+        RESERVE_IS_NO_LEARNER,
+        FORMER_RESERVE_COUNTS,
+        ONE_PERMIT
+    }
+
+    enum Start {
+        THREE_VOTERS(new Seats(1, 7, 0, 0, 0)),
+        ONE_IN_RESERVE(new Seats(1, 3, 0, 4, 1)),
+        MOVING(new Seats(1, 7, 8, 0, 0));
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final Seats seats;
+
+        Start(Seats seats) {
+            this.seats = seats;
+        }
+    }
+
+    private final Set<Rule> rules;
+    private final Set<Long> seen = new HashSet<>();
+    private final List<ModelState> open = new ArrayList<>();
+    private String loss = "";
+    private int silent;
+    /** Whether nobody stands or proposes at this step. */
+    private boolean isPatient;
+
+    GateModel(Set<Rule> rules) {
+        this.rules = rules;
+    }
+
+    /** Tries every history within these bounds. Returns one that goes wrong, or nothing. */
+    String search(Start start, int proposals, int elections, int starts) {
+        add(first(start, proposals, elections, starts));
+        while (loss.isEmpty() && !open.isEmpty()) {
+            ModelState state = open.removeLast();
+            for (int a = 0; a < REPLICAS; a++) {
+                stop(state, a);
+                act(state, a);
+            }
+        }
+        return loss;
+    }
+
+    /** Tries one longer history. Some replicas are silent for a stretch, so that the rest get far without them. */
+    String walk(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        ModelState state = first(Start.values()[random.nextInt(Start.values().length)], 6, 4, 4);
+        for (int step = 0; step < 120 && loss.isEmpty(); step++) {
+            open.clear();
+            seen.clear();
+            seen.add(state.hash());
+            if (random.nextInt(25) == 0) {
+                stop(state, state.leftBehind == null ? random.nextInt(REPLICAS) : state.twin);
+            } else {
+                isPatient = random.nextInt(4) > 0;
+                for (int a = 0; a < REPLICAS; a++) {
+                    act(state, a);
+                }
+            }
+            state = open.isEmpty() ? state : open.get(random.nextInt(open.size()));
+            if (random.nextInt(12) == 0) {
+                silent = (1 << random.nextInt(REPLICAS)) | (1 << random.nextInt(3 * REPLICAS));
+            }
+        }
+        return loss;
+    }
+
+    private static ModelState first(Start start, int proposals, int elections, int starts) {
+        ModelState first = new ModelState();
+        first.committed = Entry.first(start.seats);
+        for (int a = 0; a < REPLICAS; a++) {
+            first.copies[a] = new Copy();
+            first.copies[a].log = first.committed;
+        }
+        first.copies[0].leads = true;
+        first.proposalsLeft = proposals;
+        first.electionsLeft = elections;
+        first.startsLeft = starts;
+        return first;
+    }
+
+    private void act(ModelState state, int a) {
+        if (has(silent, a)) {
+            return;
+        }
+        if (state.copies[a].isAtGate) {
+            passGate(state, a);
+        } else if (state.copies[a].leads) {
+            lead(state, a);
+        } else {
+            stand(state, a);
+            collectVotes(state, a);
+        }
+    }
+
+    int states() {
+        return seen.size();
+    }
+
+    private void add(ModelState state) {
+        if (state.isBroken) {
+            loss = state.history();
+        } else if (seen.add(state.hash())) {
+            open.add(state);
+        }
+    }
+
+    private void stop(ModelState state, int a) {
+        if (state.leftBehind != null && state.twin == a) {
+            ModelState next = state.after(a, "returns to its first machine");
+            next.copies[a] = state.leftBehind;
+            next.leftBehind = null;
+            add(next);
+        } else if (state.startsLeft > 0) {
+            add(restarted(state, a, "restarts", true));
+            add(restarted(state, a, "reboots", false));
+            if (state.mayForget) {
+                forget(state, a);
+            }
+        }
+    }
+
+    private void forget(ModelState state, int a) {
+        ModelState moved = restarted(state, a, "starts on another machine", false);
+        moved.leftBehind = restarted(state, a, "", true).copies[a];
+        moved.twin = a;
+        moved.mayForget = false;
+        add(moved);
+        for (int index = 1; index <= state.copies[a].synced; index++) {
+            ModelState next = restarted(state, a, "gets an old disk", !rules.contains(Rule.MEMORY_MATCHES_DISK));
+            Copy own = next.copies[a];
+            own.log = own.log.at(index);
+            own.synced = index;
+            own.commit = own.log.settled();
+            own.term = own.log.term();
+            next.mayForget = false;
+            add(next);
+        }
+    }
+
+    private static ModelState restarted(ModelState state, int a, String how, boolean keepsMemory) {
+        ModelState next = state.after(a, how);
+        next.startsLeft--;
+        Copy own = next.copies[a];
+        own.log = own.log.at(own.synced);
+        own.commit = Math.min(own.commit, own.synced);
+        own.isNoted = keepsMemory && (own.isAtGate ? own.isNoted : own.log.rank() >= own.floor);
+        own.known = own.isNoted ? own.known : 0;
+        own.isAtGate = true;
+        own.floor = 0;
+        own.permit = 0;
+        own.resign();
+        return next;
+    }
+
+    private void passGate(ModelState state, int a) {
+        for (int heard = 0; heard < 1 << REPLICAS; heard++) {
+            if (has(heard, a) && heard != 1 << a && (heard & silent) == 0) {
+                passGate(state.after(a, "passes the gate"), a, heard);
+            }
+        }
+    }
+
+    private void passGate(ModelState next, int a, int heard) {
+        Copy own = next.copies[a];
+        Copy best = own;
+        int commit = 0;
+        int floor = 0;
+        for (int b = 0; b < REPLICAS; b++) {
+            Copy other = next.copies[b];
+            if (has(heard, b)) {
+                other.synced = other.log.index();
+                other.known &= own.isNoted ? ~0 : ~(1 << a);
+                best = other.log.rank() > best.log.rank() ? other : best;
+                commit = Math.max(commit, other.commit);
+                floor = Math.max(
+                        floor, (has(other.log.seats().voters(), b) ? other.log : other.log.at(other.commit)).rank());
+                own.term = Math.max(own.term, other.term);
+            }
+        }
+        Seats seats = best.log.seats();
+        int required = seats.voters() | seats.learners() | calledReserve(next, seats);
+        if (commit < seats.index()) {
+            required |= best.settled().voters();
+            required |= rules.contains(Rule.FORMER_RESERVE_COUNTS) ? calledReserve(next, best.settled()) : 0;
+        }
+        boolean isVouchedFor = isVouchedFor(next, a, heard, seats);
+        if (isVouchedFor || (required & ~heard) == 0 || isIdleReserve(next, a, heard, seats)) {
+            own.isAtGate = false;
+            own.isNoted = false;
+            own.hasVoted = true;
+            own.floor = isVouchedFor ? 0 : floor;
+            add(next);
+        }
+    }
+
+    private int calledReserve(ModelState state, Seats seats) {
+        return rules.contains(Rule.VOTER_ASKS_KEEPERS) && state.permitSince >= seats.since() ? seats.reserve() : 0;
+    }
+
+    private boolean isVouchedFor(ModelState state, int a, int heard, Seats best) {
+        Copy own = state.copies[a];
+        int vouchers = 1 << a;
+        for (int b = 0; b < REPLICAS; b++) {
+            Copy other = state.copies[b];
+            boolean agrees = other.settled().index() <= own.log.seats().index()
+                    && has(other.log.seats().withReserveVoting(0).voters(), a);
+            if (has(heard, b)
+                    && (has(other.known, a) || !rules.contains(Rule.PEERS_KNOW_THE_LIFE))
+                    && (agrees || !rules.contains(Rule.PEERS_HAVE_THE_SAME_MEMBERS))) {
+                vouchers |= 1 << b;
+            }
+        }
+        return own.isNoted
+                && own.log.seats().isMajority(vouchers)
+                && best.withReserveVoting(0).isMajority(vouchers);
+    }
+
+    private boolean isIdleReserve(ModelState state, int a, int heard, Seats best) {
+        if (!has(best.reserve(), a) || (best.learners() != 0 && rules.contains(Rule.RESERVE_IS_NO_LEARNER))) {
+            return false;
+        }
+        for (int b = 0; b < REPLICAS; b++) {
+            Copy voter = state.copies[b];
+            if (has(heard & best.voters(), b)
+                    && !voter.isAtGate
+                    && voter.log.seats().equals(best)
+                    && voter.commit >= best.index()
+                    && (mayHavePermit(state, b, best) || !rules.contains(Rule.RESERVE_ASKS_KEEPERS))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean mayHavePermit(ModelState state, int a, Seats seats) {
+        return state.permitSince < seats.since() || (state.permitSince == seats.since() && state.permitHolder == a);
+    }
+
+    private void stand(ModelState state, int a) {
+        Seats seats = state.copies[a].log.seats();
+        if (isPatient
+                || state.electionsLeft == 0
+                || !has(seats.voters(), a)
+                || state.copies[a].log.rank() < state.copies[a].floor) {
+            return;
+        }
+        if (seats.reserve() != 0 && (mayHavePermit(state, a, seats) || !rules.contains(Rule.ONE_PERMIT))) {
+            ModelState next = state.after(a, "gets a permit");
+            next.permitSince = seats.since();
+            next.permitHolder = a;
+            next.copies[a].permit = seats.since();
+            add(next);
+        }
+        ModelState next = state.after(a, "stands");
+        Copy own = next.copies[a];
+        next.electionsLeft--;
+        own.learn(own.term + 1);
+        own.hasVoted = true;
+        own.supporters = 1 << a;
+        own.canvassed = seats.voters() | (own.permit == seats.since() ? seats.reserve() : 0);
+        add(next);
+    }
+
+    private void collectVotes(ModelState state, int a) {
+        Copy own = state.copies[a];
+        for (int b = 0; b < REPLICAS; b++) {
+            Copy voter = state.copies[b];
+            if (has(own.canvassed & ~own.supporters & ~silent, b)
+                    && !voter.isAtGate
+                    && (voter.term < own.term || (voter.term == own.term && !voter.hasVoted))
+                    && own.log.rank() >= Math.max(voter.log.rank(), voter.floor)) {
+                ModelState next = state.after(b, "votes");
+                next.copies[b].learn(own.term);
+                next.copies[b].hasVoted = true;
+                next.copies[a].supporters |= 1 << b;
+                tally(next, next.copies[a]);
+                add(next);
+            }
+        }
+    }
+
+    private static void tally(ModelState next, Copy own) {
+        Seats seats = own.log.seats();
+        Seats electing = seats.isMajority(own.supporters) ? seats : seats.withReserveVoting(own.log.index() + 2);
+        if (electing.isMajority(own.supporters)) {
+            next.isBroken = has(next.wonTerms, own.term)
+                    || (own.term > next.committed.term() && !own.log.holds(next.committed));
+            next.wonTerms |= 1 << own.term;
+            own.resign();
+            own.leads = true;
+            own.log = own.log.plus(own.term, seats, own.commit);
+            own.log = electing.equals(seats) ? own.log : own.log.plus(own.term, electing, own.commit);
+        }
+    }
+
+    private void lead(ModelState state, int a) {
+        Copy own = state.copies[a];
+        Seats seats = own.log.seats();
+        for (int b = 0; b < REPLICAS; b++) {
+            if (has((seats.voters() | seats.learners() | seats.reserve()) & ~silent, b)
+                    && !state.copies[b].isAtGate
+                    && state.copies[b].term <= own.term) {
+                add(synced(state.after(b, "syncs"), a, b));
+            }
+        }
+        if (isPatient || state.proposalsLeft == 0) {
+            return;
+        }
+        propose(state, a, "appends", seats);
+        if (own.commit >= seats.index() && own.log.at(own.commit).term() == own.term) {
+            for (int b = 0; b < REPLICAS; b++) {
+                if (b != a) {
+                    changeMember(state, a, 1 << b);
+                }
+            }
+        }
+    }
+
+    private void changeMember(ModelState state, int a, int member) {
+        Seats now = state.copies[a].log.seats();
+        int at = state.copies[a].log.index() + 1;
+        int voters = Integer.bitCount(now.voters());
+        if ((now.voters() & member) == 0) {
+            int reserve = now.reserve() & member;
+            propose(
+                    state,
+                    a,
+                    "adds or drops a learner",
+                    new Seats(at, now.voters(), now.learners() ^ member, reserve, reserve == 0 ? 0 : now.since()));
+        } else if (voters > 2) {
+            propose(state, a, "removes a voter", new Seats(at, now.voters() ^ member, now.learners(), 0, 0));
+            if (voters == 3 && now.learners() == 0) {
+                propose(state, a, "puts a voter in reserve", new Seats(at, now.voters() ^ member, 0, member, at));
+            }
+        }
+        if ((now.learners() & member) != 0) {
+            propose(state, a, "promotes", new Seats(at, now.voters() | member, now.learners() ^ member, 0, 0));
+        }
+    }
+
+    private void propose(ModelState state, int a, String what, Seats seats) {
+        ModelState next = state.after(a, what);
+        Copy own = next.copies[a];
+        own.log = own.log.plus(own.term, seats, own.commit);
+        next.proposalsLeft--;
+        add(next);
+    }
+
+    private static ModelState synced(ModelState next, int a, int b) {
+        Copy leader = next.copies[a];
+        Copy copy = next.copies[b];
+        copy.learn(leader.term);
+        if (b != a) {
+            copy.resign();
+        }
+        copy.log = leader.log;
+        copy.synced = leader.log.index();
+        copy.commit = Math.max(copy.commit, leader.commit);
+        leader.acknowledged = (leader.acknowledged & ~(15 << (4 * b))) | (copy.synced << (4 * b));
+        Seats seats = leader.log.seats();
+        for (int index = Math.max(leader.commit + 1, seats.index()); index <= leader.log.index(); index++) {
+            int holders = 0;
+            for (int c = 0; c < REPLICAS; c++) {
+                holders |= ((leader.acknowledged >> (4 * c)) & 15) >= index ? 1 << c : 0;
+            }
+            Entry entry = leader.log.at(index);
+            if (entry.term() == leader.term && seats.isMajority(holders)) {
+                leader.commit = index;
+                next.isBroken |= !entry.holds(next.committed) && !next.committed.holds(entry);
+                next.committed = entry.holds(next.committed) ? entry : next.committed;
+            }
+        }
+        return next;
+    }
+
+    private static boolean has(int set, int member) {
+        return ((set >> member) & 1) != 0;
+    }
+}

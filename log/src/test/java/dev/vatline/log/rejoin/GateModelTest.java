@@ -1,0 +1,50 @@
+package dev.vatline.log.rejoin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.rejoin.GateModel.Rule;
+import dev.vatline.log.rejoin.GateModel.Start;
+import java.util.EnumSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Set {@code -Dmodel.walks=COUNT} for more of the longer histories. */
+final class GateModelTest {
+    @ParameterizedTest
+    @CsvSource({"THREE_VOTERS, 1", "ONE_IN_RESERVE, 1", "MOVING, 0"})
+    void noShortHistoryLosesACommit(Start start, int proposals) {
+        GateModel model = new GateModel(EnumSet.allOf(Rule.class));
+
+        assertThat(model.search(start, proposals, 1, 1)).isEmpty();
+        assertThat(model.states()).isGreaterThan(10_000);
+    }
+
+    @Test
+    void noLongerHistoryLosesACommit() {
+        assertThat(LongStream.range(0, Long.getLong("model.walks", 30_000))
+                        .parallel()
+                        .mapToObj(seed -> new GateModel(EnumSet.allOf(Rule.class)).walk(seed))
+                        .filter(loss -> !loss.isEmpty()))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MEMORY_MATCHES_DISK, 0",
+        "PEERS_KNOW_THE_LIFE, 0",
+        "VOTER_ASKS_KEEPERS, 0",
+        "FORMER_RESERVE_COUNTS, 0",
+        "RESERVE_IS_NO_LEARNER, 15000",
+        "ONE_PERMIT, 21000",
+        "PEERS_HAVE_THE_SAME_MEMBERS, 506000",
+        "RESERVE_ASKS_KEEPERS, 870000"
+    })
+    void withoutARuleOneIsLost(Rule missing, long firstSeed) {
+        assertThat(LongStream.range(firstSeed, firstSeed + 100_000)
+                        .mapToObj(seed -> new GateModel(EnumSet.complementOf(EnumSet.of(missing))).walk(seed))
+                        .anyMatch(loss -> !loss.isEmpty()))
+                .isTrue();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.oracle.Ablation;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** Two replicas commit without the third. One of them forgets that and meets the third, and no shortcut may let those two go on. */
+final class GateShortcutsTest {
+    private static final String WAITS = "it has restarted, and cannot know that .* until members \\[0] answer.*";
+
+    enum Forgetter {
+        VOTER_ON_AN_OLD_FOLDER,
+        VOTER_ON_ITS_FIRST_MACHINE,
+        PERMIT_HOLDER,
+        RESERVE
+    }
+
+    /** Plays that, and says what the forgetter then reports, or what went wrong. */
+    public static final class Story implements LongFunction<String> {
+        @Override
+        public String apply(long forgetter) {
+            try {
+                return play(Forgetter.values()[(int) forgetter]);
+            } catch (AssertionError e) {
+                return e.toString();
+            }
+        }
+
+        private static String play(Forgetter kind) {
+            Group group = Group.started(1, 3, LogTuning.TINY);
+            group.keepsReserve = true;
+            group.want(group.wanted);
+            group.commit(3);
+            Machine forgetter = group.machine(1);
+            if (kind == Forgetter.PERMIT_HOLDER || kind == Forgetter.RESERVE) {
+                group.isolate(kind == Forgetter.RESERVE ? 1 : 0);
+            }
+            group.run(6000);
+            SimulatedDisk first = forgetter.disk;
+            SimulatedDisk.Image image = first.copy();
+            if (kind == Forgetter.VOTER_ON_ITS_FIRST_MACHINE) {
+                forgetter.kill();
+                forgetter.disk = new SimulatedDisk(group.random.split());
+                forgetter.disk.restore(image);
+                forgetter.start();
+                group.run(1000);
+            }
+            group.blocked.clear();
+            group.isolate(2);
+            group.run(1500);
+            group.commit(3);
+
+            forgetter.kill();
+            first.restore(image);
+            forgetter.disk = first;
+            group.blocked.clear();
+            group.isolate(0);
+            forgetter.start();
+            group.run(30_000);
+            if (group.machines.stream().anyMatch(Machine::hasLostCommits)) {
+                return "a commit is lost";
+            }
+            String problem = forgetter.status().problem();
+            group.blocked.clear();
+            group.awaitHealth();
+            group.checkEveryReplica();
+            return problem;
+        }
+    }
+
+    @Test
+    void aFolderThatIsBehindItsNoteWaits() throws ReflectiveOperationException {
+        assertWaitsBecauseOf(Forgetter.VOTER_ON_AN_OLD_FOLDER, always("rejoin.MemoryNote", "matches"));
+    }
+
+    @Test
+    void aNodeThatHasRunElsewhereWaits() throws ReflectiveOperationException {
+        assertWaitsBecauseOf(Forgetter.VOTER_ON_ITS_FIRST_MACHINE, always("rejoin.MemoryNote", "knows"));
+    }
+
+    @Test
+    void aVoterThatHadAPermitWaitsForTheReserve() throws ReflectiveOperationException {
+        assertWaitsBecauseOf(
+                Forgetter.PERMIT_HOLDER,
+                new Ablation(
+                        "dev.vatline.log.rejoin.Answers",
+                        "withReserve",
+                        code -> code.aload(1).areturn()));
+    }
+
+    @Test
+    void aReserveWaitsForTheVoterThatHasThePermit() {
+        assertThat(new Story().apply(numberOf(Forgetter.RESERVE))).matches(WAITS);
+    }
+
+    private static Ablation always(String type, String rule) {
+        return new Ablation(
+                "dev.vatline.log." + type, rule, code -> code.iconst_1().ireturn());
+    }
+
+    private static void assertWaitsBecauseOf(Forgetter kind, Ablation withoutRule) throws ReflectiveOperationException {
+        assertThat(new Story().apply(numberOf(kind))).matches(WAITS);
+        assertThat(withoutRule.copyOf(Story.class).apply(numberOf(kind))).contains("a commit is lost");
+    }
+
+    /** An ablated story has its own copy of the enum. */
+    @SuppressWarnings("EnumOrdinal")
+    private static long numberOf(Forgetter kind) {
+        return kind.ordinal();
+    }
+}
