@@ -9,6 +9,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Two replicas commit without the third. One of them forgets that and meets the third, and no shortcut may let those two go on. */
+@SuppressWarnings("EnumOrdinal")
 final class GateShortcutsTest {
     private static final String WAITS = "it has restarted, and cannot know that .* until members \\[0] answer.*";
 
@@ -108,7 +109,6 @@ final class GateShortcutsTest {
     }
 
     /** An ablated story has its own copy of the enum. */
-    @SuppressWarnings("EnumOrdinal")
     private static long numberOf(Forgetter kind) {
         return kind.ordinal();
     }
