@@ -47,6 +47,9 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Founding](founding.md) | Why only `vatline init` founds a cluster |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 | [Second failures](second-failures.md) | Notes in memory and permits, by which two intact replicas of three go on |
+| [Any two syncs](any-two-syncs.md) | Why a slow disk delays nobody, and two ways in which that lost commits |
+| [Warming up](warming-up.md) | Why a node's return cost more than its death, and how it stops |
+| [Noticing silence](noticing-silence.md) | Replacing a silent or stalling leader, and how its clients follow |
 | [Regions](regions.md) | Letting a commit travel with its packets, previews and loss |
 | [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |
 | [Running ahead and the map](running-ahead-and-the-map.md) | Why a kernel that ran ahead must wait for the map, and why that is off by default |

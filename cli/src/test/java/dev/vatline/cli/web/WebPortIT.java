@@ -4,6 +4,7 @@ import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.bench.web.RpcSocket;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -126,8 +127,12 @@ class WebPortIT {
 
     @Test
     void aNodeThatIsToldToStopHandsOverAndAnswersWhatWaits() {
-        try (Client client = Client.connect(cluster.operatorOptions())) {
+        try (Client client = Client.connect(cluster.operatorOptions());
+                RpcSocket socket = new RpcSocket(cluster)) {
             cluster.awaitHealthy(Duration.ofSeconds(60));
+            int player = socket.lookup("play-1");
+            var pulled = socket.call(player, "held", "");
+            assertThat(socket.call(player, "sum", "1,2").join()).isEqualTo(3);
             int kernel = client.await(client.list("play-2", "", 1)).getFirst().kernel();
             long places = cluster.health().lead(kernel).report().census().places();
             var waiting = post(node(0), null, "{\"vat\": \"play-2\", \"method\": \"held\"}");
@@ -141,6 +146,8 @@ class WebPortIT {
             }
             client.lookup("play-2", Playground.class).settle("at last");
             assertThat(waiting.join()).isEqualTo("200 {\"result\":\"at last\"}");
+            client.lookup("play-1", Playground.class).settle(7);
+            assertThat(pulled.join()).isEqualTo(7);
             stopped.join();
         } finally {
             node(0).start();
