@@ -13,6 +13,8 @@ The first response was to call this a limit, and say so in the manual. That was 
 | A node does not vouch between **news** and its confirmation | **Built.** News is a client's packet, an operator's change, or a packet from a later time. Its receivers are in doubt but still vouch, so doubt travels one hop, which is enough for two sleepers. |
 | Each caller sends its own clock, as a reason to ask widely | Not tried. It would cover any number of sleepers, but a caller over HTTP sends none. |
 
+At first a packet with unconfirmed news had no time at all. An awake node's packet was then no news to a sleeper, which went on vouching. It now has its time, with a mark.
+
 Without the rule on news, one of the seven cases of `ClocksTest.twoSleepers*` sees a stale time. The random runs still suspend one node at a time.
 
 **Cost.** News makes a kernel ask two peers, at most once in 5 ms. That was not measured by itself. Turns that use time now wait if only two nodes of a large cluster run.

@@ -7,7 +7,7 @@ public sealed interface Output {
      *
      * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
      * @param roundTripMillis how soon the peer has ever answered
-     * @param sureMillis the time of the seal if its node was sure of that, or else zero
+     * @param sureMillis the time of the seal if its node was sure of that, or else zero. An odd one is not confirmed yet.
      */
     record ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis, long sureMillis)
             implements Output {

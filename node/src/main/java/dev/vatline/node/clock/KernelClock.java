@@ -39,17 +39,18 @@ public final class KernelClock implements TimeWitness {
         return time.nowMillis(loop);
     }
 
-    /** The time for this kernel's packets, or zero if the node cannot vouch for it. */
+    /** For this kernel's packets: the time, made odd while it has unconfirmed news and even otherwise. Zero if the node is not sure of it. */
     public long sureMillis() {
-        return time.isSure(loop) && !time.hasUnconfirmedNews() ? Math.max(0, nowMillis()) : 0;
+        long oddIfUnconfirmed = time.hasUnconfirmedNews() ? 1 : 0;
+        return time.isSure(loop) ? Math.max(0, nowMillis() / 2 * 2 + oddIfUnconfirmed) : 0;
     }
 
     /** Comes before a packet from a kernel, with the {@link #sureMillis} of its sender. One that is far behind may have slept too. */
     public void heard(long sureMillis) {
         long aheadMillis = sureMillis - nowMillis();
-        if (aheadMillis > ClusterTime.TOLERANCE_MILLIS) {
+        if (sureMillis == 0 || aheadMillis > ClusterTime.TOLERANCE_MILLIS) {
             hearNews();
-        } else if (sureMillis == 0 || aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
+        } else if (sureMillis % 2 != 0 || aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
             doubt();
         }
     }

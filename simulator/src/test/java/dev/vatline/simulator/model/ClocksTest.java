@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -408,9 +407,6 @@ class ClocksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the caller's packet has no time, so it is no news to the first sleeper",
-            withExceptions = AssertionError.class)
     void norDoTwoSleepersForACallThatComesThroughANodeThatIsAwake() {
         world = threeNodes().nodesPerRegion(6).replicas(1).start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(3))
