@@ -35,6 +35,11 @@ A call that had not reached the service at the cut gets a new key. A key made fr
 A client's open call now stores when it came, which adds six bytes to its row. Sampling in memory would have lost the age at each failover. A report reads one row for each session with open calls.
 A slow answer from a connected client is only noted, since programs may answer late on purpose.
 
+## Callers that do not wait
+
+A call to a service can take hours, which is too long for a POST. A keyed call's shard already answered once the key was saved, with promises of the results. So a 202 is that answer, and reading the outcome is one more
+question to the shard. Neither saves anything new.
+
 ## Measured
 
 `bench calls --kernels 1`, with two nodes, one replica and the outside all on four cores of a **busy** machine, one run each. Trust the processor times more than the rates.

@@ -39,7 +39,7 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "errors"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "later", "errors"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
     }

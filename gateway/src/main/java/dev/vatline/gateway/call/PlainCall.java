@@ -1,4 +1,5 @@
 package dev.vatline.gateway.call;
+import java.util.Optional;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -38,9 +39,10 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat. */
+/** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat, and its caller
+ * can leave once it is saved, and ask for the outcome later. */
 public final class PlainCall {
-    private static final int KEY_CHARS = KeyedCalls.KEY_CHARS;
+    private static final HttpReply.Content SAVED = json(202, Map.of("saved", true));
 
     /**
      * What a host says of the request itself. Its other failures also come as thrown: a lost shard's, or that of an earlier
@@ -74,15 +76,29 @@ public final class PlainCall {
     public static void addRoutes(WebRoutes routes, WebSessions sessions) {
         WebRoutes.Handler unkeyed = new ResendGuard(
                 sessions,
-                request -> new PlainCall(request, sessions, null).start(),
+                request -> new PlainCall(request, sessions, null).start(true),
                 (_, why) -> show(why).now());
         routes.sharedPost("/call", Limits.VALUE_BYTES, request -> {
-            String key = key(request);
-            return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions, key).start();
-        });
-    }
+            String key = RequestKeys.inHeader(request); return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions, key).start(!RequestKeys.prefersNotToWait(request)); });
+routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> { String key = RequestKeys.inPath(request); return new PlainCall(request, sessions, key).look(key); }); }
 
-    private CompletionStage<HttpReply> start() {
+private CompletionStage<HttpReply> look(String once) {
+ call.whenThereIsRoom(() -> {
+  Promise<Optional<FrontDesk.Keyed>> keyed = call.hold(relay.frontDesk().resultsOfKey(once));
+  call.whenSettled(keyed, () -> {
+   if (keyed.succeeded()) { keyed.get().map(Promise::of).ifPresentOrElse(this::answer, () -> call.reply().complete(SAVED)); } else { answer(Promise.failed(keyed.failure().orElseThrow())); }
+  });
+ });
+ return call.reply();
+}
+
+private void acknowledge(String once, Promise<FrontDesk.Keyed> keyed) {
+ if (keyed.succeeded()) { call.reply().complete(SAVED.with("Location", RequestKeys.locationOf(once)).with("Preference-Applied", "respond-async")); } else { answer(keyed); }
+}
+
+
+
+    private CompletionStage<HttpReply> start(boolean waits) {
         call.giveWayWith(Rejection::overloaded);
         call.whenThereIsRoom(() -> {
             // Parsed, it can be fifty times as large, so nothing waits in that form.
@@ -96,7 +112,7 @@ public final class PlainCall {
                     answer(new Chain(ends.getFirst(), ends.getLast()));
                 } else {
                     Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(once, order)));
-                    call.whenSettled(keyed, () -> answer(keyed));
+                    call.whenSettled(keyed, waits ? () -> answer(keyed) : () -> acknowledge(once, keyed));
                 }
             } catch (IllegalArgumentException refusal) {
                 call.reply().complete(show(Outcomes.toFailure(Outcomes.notRun(refusal, ORIGIN))));
@@ -170,7 +186,8 @@ public final class PlainCall {
     /** What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run. */
     static HttpReply showKeyFailure(Failure failure) {
         Failure shown = Chain.with(REFUSALS.contains(failure.type()) ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
-        // A 502 would invite retries, one of which would run once the key is no longer refused.
+        if (failure.type().equals("NoSuchKey")) { return show(404, shown); }
+// A 502 would invite retries, one of which would run once the key is no longer refused.
         return Set.of("KeyLost", "NoLongerAllowed").contains(failure.type()) ? show(410, shown) : show(shown);
     }
 
@@ -345,19 +362,6 @@ public final class PlainCall {
             return new Hop(method, arguments);
         }
         throw malformed("\"arguments\" is not a list");
-    }
-
-    /** The standard has it in quotes, and most tools send it bare. */
-    private static @Nullable String key(Request request) {
-        List<String> headers = request.head().headers().getAll(Request.KEY_HEADER);
-        if (headers.size() > 1) {
-            throw new Rejection(400, "BadRequest", "a request may have only one Idempotency-Key");
-        }
-        String key = headers.isEmpty() ? null : headers.getFirst().replaceFirst("^\"(.*)\"$", "$1");
-        if (key != null && (key.isEmpty() || key.length() > KEY_CHARS)) {
-            throw new Rejection(400, "BadRequest", "an Idempotency-Key must have 1 to " + KEY_CHARS + " characters");
-        }
-        return key;
     }
 
     private static Rejection malformed(String why) {

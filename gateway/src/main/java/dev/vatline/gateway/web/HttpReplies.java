@@ -35,10 +35,10 @@ final class HttpReplies {
 
     /** Any origin may ask, because a page has no power here but the token that it sends itself. */
     private static final HttpReply PREFLIGHT = HttpReply.text(204, "")
-            .with("Access-Control-Allow-Methods", "POST")
+            .with("Access-Control-Allow-Methods", "GET, POST")
             .with(
                     "Access-Control-Allow-Headers",
-                    "authorization, content-type, idempotency-key, traceparent, tracestate")
+                    "authorization, content-type, idempotency-key, prefer, traceparent, tracestate")
             .with("Access-Control-Max-Age", "86400");
 
     private static final int PART_BYTES = 64 << 10;

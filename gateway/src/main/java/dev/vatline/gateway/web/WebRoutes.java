@@ -38,7 +38,10 @@ public final class WebRoutes {
         routes.add(new Route(HttpMethod.POST, path, Access.ANY_TOKEN, bodyBytes, true, handler));
     }
 
-    /** The routes of the longest path that matches, one for each method. */
+    /** The same for a GET. */
+public void sharedGet(String path, Handler handler) { routes.add(new Route(HttpMethod.GET, path, Access.ANY_TOKEN, 0, true, handler)); }
+
+/** The routes of the longest path that matches, one for each method. */
     List<Route> at(String path) {
         List<Route> found = new ArrayList<>(2);
         for (Route route : routes) {

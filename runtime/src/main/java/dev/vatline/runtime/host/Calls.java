@@ -121,7 +121,9 @@ interface Calls {
     interface OfKeyedCalls {
         Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 
-        void noteFailureShown(KeyedCalls.Key key);
+        Promise<Optional<Keyed>> findKey(KeyedCalls.Key key);
+
+void noteFailureShown(KeyedCalls.Key key);
 
         Promise<Boolean> mayHaveHad(KeyedCalls.Key key);
 
