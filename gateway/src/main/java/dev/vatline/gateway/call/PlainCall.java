@@ -1,5 +1,4 @@
 package dev.vatline.gateway.call;
-import java.util.Optional;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,7 +18,6 @@ import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.runtime.host.KeyedCalls;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.NamesOnly;
 import dev.vatline.values.Outcomes;
@@ -34,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -79,24 +78,43 @@ public final class PlainCall {
                 request -> new PlainCall(request, sessions, null).start(true),
                 (_, why) -> show(why).now());
         routes.sharedPost("/call", Limits.VALUE_BYTES, request -> {
-            String key = RequestKeys.inHeader(request); return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions, key).start(!RequestKeys.prefersNotToWait(request)); });
-routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> { String key = RequestKeys.inPath(request); return new PlainCall(request, sessions, key).look(key); }); }
+            String key = RequestKeys.inHeader(request);
+            return key == null
+                    ? unkeyed.handle(request)
+                    : new PlainCall(request, sessions, key).start(!RequestKeys.prefersNotToWait(request));
+        });
+        routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> {
+            String key = RequestKeys.inPath(request);
+            return new PlainCall(request, sessions, key).look(key);
+        });
+    }
 
-private CompletionStage<HttpReply> look(String once) {
- call.whenThereIsRoom(() -> {
-  Promise<Optional<FrontDesk.Keyed>> keyed = call.hold(relay.frontDesk().resultsOfKey(once));
-  call.whenSettled(keyed, () -> {
-   if (keyed.succeeded()) { keyed.get().map(Promise::of).ifPresentOrElse(this::answer, () -> call.reply().complete(SAVED)); } else { answer(Promise.failed(keyed.failure().orElseThrow())); }
-  });
- });
- return call.reply();
-}
+    private CompletionStage<HttpReply> look(String once) {
+        call.whenThereIsRoom(() -> {
+            Promise<Optional<FrontDesk.Keyed>> keyed =
+                    call.hold(relay.frontDesk().resultsOfKey(once));
+            call.whenSettled(keyed, () -> {
+                if (keyed.succeeded()) {
+                    keyed.get()
+                            .map(Promise::of)
+                            .ifPresentOrElse(this::answer, () -> call.reply().complete(SAVED));
+                } else {
+                    answer(Promise.failed(keyed.failure().orElseThrow()));
+                }
+            });
+        });
+        return call.reply();
+    }
 
-private void acknowledge(String once, Promise<FrontDesk.Keyed> keyed) {
- if (keyed.succeeded()) { call.reply().complete(SAVED.with("Location", RequestKeys.locationOf(once)).with("Preference-Applied", "respond-async")); } else { answer(keyed); }
-}
-
-
+    private void acknowledge(String once, Promise<FrontDesk.Keyed> keyed) {
+        if (keyed.succeeded()) {
+            call.reply()
+                    .complete(SAVED.with("Location", RequestKeys.locationOf(once))
+                            .with("Preference-Applied", "respond-async"));
+        } else {
+            answer(keyed);
+        }
+    }
 
     private CompletionStage<HttpReply> start(boolean waits) {
         call.giveWayWith(Rejection::overloaded);
@@ -186,8 +204,10 @@ private void acknowledge(String once, Promise<FrontDesk.Keyed> keyed) {
     /** What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run. */
     static HttpReply showKeyFailure(Failure failure) {
         Failure shown = Chain.with(REFUSALS.contains(failure.type()) ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
-        if (failure.type().equals("NoSuchKey")) { return show(404, shown); }
-// A 502 would invite retries, one of which would run once the key is no longer refused.
+        if (failure.type().equals("NoSuchKey")) {
+            return show(404, shown);
+        }
+        // A 502 would invite retries, one of which would run once the key is no longer refused.
         return Set.of("KeyLost", "NoLongerAllowed").contains(failure.type()) ? show(410, shown) : show(shown);
     }
 

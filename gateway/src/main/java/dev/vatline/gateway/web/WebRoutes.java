@@ -39,9 +39,11 @@ public final class WebRoutes {
     }
 
     /** The same for a GET. */
-public void sharedGet(String path, Handler handler) { routes.add(new Route(HttpMethod.GET, path, Access.ANY_TOKEN, 0, true, handler)); }
+    public void sharedGet(String path, Handler handler) {
+        routes.add(new Route(HttpMethod.GET, path, Access.ANY_TOKEN, 0, true, handler));
+    }
 
-/** The routes of the longest path that matches, one for each method. */
+    /** The routes of the longest path that matches, one for each method. */
     List<Route> at(String path) {
         List<Route> found = new ArrayList<>(2);
         for (Route route : routes) {

@@ -123,7 +123,7 @@ interface Calls {
 
         Promise<Optional<Keyed>> findKey(KeyedCalls.Key key);
 
-void noteFailureShown(KeyedCalls.Key key);
+        void noteFailureShown(KeyedCalls.Key key);
 
         Promise<Boolean> mayHaveHad(KeyedCalls.Key key);
 

@@ -90,22 +90,30 @@ public record KeyedCalls(
             throw new KeyReused(key.key);
         }
         hosts.after(target).lookedUpAgain();
-        return Promise.of(resultsOf(key, first)); }
+        return Promise.of(resultsOf(key, first));
+    }
 
-@Override public Promise<Optional<Keyed>> findKey(Key key) {
- AnsweredKeys.Answer answer = answered.find(key);
- if (answer != null) { return Promise.of(Optional.of(resultsOf(answer))); }
- First first = firsts.get(key);
- if (first != null) { return Promise.of(first.result.isSettled() ? Optional.of(resultsOf(key, first)) : Optional.empty()); }
- Refusal refusal = lost.refusalOfKey(key.key);
- return Promise.failed(refusal == null ? new Refusals.NoSuchKey() : refusal);
-}
+    @Override
+    public Promise<Optional<Keyed>> findKey(Key key) {
+        AnsweredKeys.Answer answer = answered.find(key);
+        if (answer != null) {
+            return Promise.of(Optional.of(resultsOf(answer)));
+        }
+        First first = firsts.get(key);
+        if (first != null) {
+            return Promise.of(first.result.isSettled() ? Optional.of(resultsOf(key, first)) : Optional.empty());
+        }
+        Refusal refusal = lost.refusalOfKey(key.key);
+        return Promise.failed(refusal == null ? new Refusals.NoSuchKey() : refusal);
+    }
 
-private Keyed resultsOf(AnsweredKeys.Answer answer) {
- NameHandle result = hosts.scope().settled(new Outcome.Data(answer.result())); return new Keyed(Optional.empty(), References.promise(result, Scalar.ANY), Optional.empty());
-}
+    private Keyed resultsOf(AnsweredKeys.Answer answer) {
+        NameHandle result = hosts.scope().settled(new Outcome.Data(answer.result()));
+        return new Keyed(Optional.empty(), References.promise(result, Scalar.ANY), Optional.empty());
+    }
 
-private Keyed resultsOf(Key key, First first) { Value grown = grown(first.result);
+    private Keyed resultsOf(Key key, First first) {
+        Value grown = grown(first.result);
         return grown == null ? new Keyed(first.start, first.result, Optional.empty()) : withoutReferences(key, grown);
     }
 

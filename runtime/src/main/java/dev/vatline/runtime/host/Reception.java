@@ -243,9 +243,12 @@ record Reception(
                 .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
     }
 
-    @Override public Promise<Optional<Keyed>> resultsOfKey(String key) { return hosts.shardOf(key).findKey(new KeyedCalls.Key(holder(), key)); }
+    @Override
+    public Promise<Optional<Keyed>> resultsOfKey(String key) {
+        return hosts.shardOf(key).findKey(new KeyedCalls.Key(holder(), key));
+    }
 
-@Override
+    @Override
     public Promise<Boolean> mayHaveUsed(String key) {
         return hosts.shardOf(key).mayHaveHad(new KeyedCalls.Key(holder(), key));
     }

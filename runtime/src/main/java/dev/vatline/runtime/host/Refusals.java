@@ -67,9 +67,13 @@ final class Refusals {
         }
     }
 
-    static final class NoSuchKey extends Refusal { NoSuchKey() { super("this token's holder has no such key: its request has not been saved, or it has expired"); } }
+    static final class NoSuchKey extends Refusal {
+        NoSuchKey() {
+            super("this token's holder has no such key: its request has not been saved, or it has expired");
+        }
+    }
 
-static final class KeyLost extends Refusal {
+    static final class KeyLost extends Refusal {
         KeyLost(String message) {
             super(message);
         }

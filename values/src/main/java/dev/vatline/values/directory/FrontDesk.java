@@ -79,10 +79,10 @@ public interface FrontDesk extends Remote {
     Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
 
     /** What {@link #callOnce} gave for a key of the caller's holder, or empty until its last call has an outcome.
- * It sends nothing, and fails with {@code NoSuchKey} if there is none. */
-Promise<Optional<Keyed>> resultsOfKey(String key);
+     * It sends nothing, and fails with {@code NoSuchKey} if there is none. */
+    Promise<Optional<Keyed>> resultsOfKey(String key);
 
-/** Says that a caller has been given the failure of {@link #callOnce}. Otherwise that is listed when its key expires. */
+    /** Says that a caller has been given the failure of {@link #callOnce}. Otherwise that is listed when its key expires. */
     void failureShown(String key);
 
     /** Whether the caller's holder has a key of {@link #callOnce}, or may have had it in a kernel that is lost. */
