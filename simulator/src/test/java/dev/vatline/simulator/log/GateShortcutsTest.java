@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import dev.vatline.oracle.Ablation;
 import dev.vatline.simulator.machine.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas commit without the third. One of them forgets that and meets the third, and no shortcut may let those two go on. */
 @SuppressWarnings("EnumOrdinal")
@@ -76,6 +78,35 @@ final class GateShortcutsTest {
     @Test
     void aFolderThatIsBehindItsNoteWaits() throws ReflectiveOperationException {
         assertWaitsBecauseOf(Forgetter.VOTER_ON_AN_OLD_FOLDER, always("rejoin.MemoryNote", "matches"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "its note goes back with its disk", withExceptions = AssertionError.class)
+    void aMachineThatIsPutBackWithItsMemoryLosesNoCommit() {
+        Group group = Group.started(1, 3, LogTuning.TINY);
+        group.commit(3);
+        group.run(6000);
+        Machine reverted = group.machine(1);
+        reverted.kill();
+        SimulatedDisk.Image disk = reverted.disk.copy();
+        ByteBuffer page = reverted.disk.storage().memory().page(7);
+        byte[] memory = new byte[page.capacity()];
+        page.get(0, memory);
+        reverted.start();
+        group.run(1500);
+        group.isolate(2);
+        group.run(1500);
+        group.commit(3);
+
+        reverted.kill();
+        reverted.disk.restore(disk);
+        page.put(0, memory);
+        group.blocked.clear();
+        group.isolate(0);
+        reverted.start();
+        group.run(30_000);
+
+        assertThat(group.machines).noneMatch(Machine::hasLostCommits);
     }
 
     @Test
