@@ -54,8 +54,12 @@ A log takes no diversion within a region, since it commits with its third replic
 
 The real runs are single ones, on four crowded cores.
 
-When the region of the map's leader is cut off for 30 s, an idle node makes 15 dials on average, against 500. Over half repeat an attempt that got no answer, and so cost no handshake.
+Among 1,002 simulated nodes, the staggered restart now makes 21 dials a node. Cutting off the region of the map's leader for 30 s makes 18, where 600 nodes made 500.
+Among 300, over half of those repeated an attempt that got no answer.
 Trying less often would find the heal later.
+
+**Costs.** More echoes wait in a cut region's connections. In `sim cut --nodes 120 --slowness 1.25`, the first second after the heal had 220,000 packets against 164,000, and two seeds recovered in 29 and 19 s against
+28 and 28. A starved node can also answer the wrong echo first: 18 overloaded nodes on four cores opened 266 needless diversions in 150 s, nearly all before the load began. The old code's were not counted.
 
 ## Cuts that come close together
 

@@ -92,4 +92,4 @@ Eighteen real nodes on four cores moved leaders and replicas seven times in two 
 and chance alone passed the factor of 1.7. The starvation also came in waves, and the first node to report one was compared with the others' older reports.
 
 A stall now counts only if it is 25 points over the region's median, taken from the worse of each node's last two periods, while its own figure is the better.
-With such waves, 90 modelled nodes made 50 versions of the map in three minutes before, and make none now. The price is that where over three quarters of all probes are late, no node is slow by its stalls.
+With such waves, 90 modelled nodes made 50 versions of the map in three minutes before, and make none now. Nor did the eighteen real ones, in two runs. The price is that where over three quarters of all probes are late, no node is slow by its stalls.

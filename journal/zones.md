@@ -6,6 +6,7 @@ The next zone's outage stopped 47 of its region's 200 kernels.
 Now a replica goes to a zone of its region that has the fewest of its group's others (`Zones`). The same history leaves 0 such kernels at each step, and all 600 serve through the outage.
 The dark zone makes no version of the map. Its return first made 102, against 216 without zones: the first nodes to check in were given the replicas of the others,
 which were still "dead", and gave them back one in each version. Their absence now counts from the first one's return, and each version takes a replica from all the fullest nodes.
+Among 1,002 nodes the return now makes none, and all kernels serve through the next outage.
 
 The other options were rejected by reasoning, and not built:
 

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class Diversions {
     private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
 
+    /** A starved node can answer the wrong echo first, so a shorter diversion is no news. */
+    private static final int NOTEWORTHY_TICKS = 50;
+
     /** The first sender of a message that took a diversion. Answers go back the same way. */
     private record Diverted(PeerMessage.Diversion way, long own, PeerConnection middle) implements Sender {
         @Override
@@ -52,6 +55,7 @@ final class Diversions {
         /** The node through which the last echo was first answered, until the next tick. */
         int answeredThrough = ClusterMap.NOBODY;
 
+        int divertedTicks;
         int echoes;
         int unanswered;
         long echoTick;
@@ -164,7 +168,7 @@ final class Diversions {
             return;
         }
         if (isInUse(way.node, way.lane)) {
-            LOG.info("Reaching {} directly again", self.nameOf(way.node));
+            LOG.debug("Reaching {} directly again", self.nameOf(way.node));
         }
         doubts.remove(way);
         provenDirect.put(way, ticks);
@@ -248,7 +252,7 @@ final class Diversions {
         if (through != ClusterMap.NOBODY) {
             doubt.unanswered = 0;
             if (through != doubt.middle) {
-                LOG.info("Reaching {} through {}", self.nameOf(way.node), self.nameOf(through));
+                LOG.debug("Reaching {} through {}", self.nameOf(way.node), self.nameOf(through));
                 doubt.middle = through;
                 resend(way);
             }
@@ -259,6 +263,9 @@ final class Diversions {
                 resend(way);
             }
             echo(way, doubt);
+        }
+        if (doubt.middle != ClusterMap.NOBODY && ++doubt.divertedTicks == NOTEWORTHY_TICKS) {
+            LOG.info("{} answers only through another node, now {}", self.nameOf(way.node), self.nameOf(doubt.middle));
         }
         if (self.map().areApart(doubt.middle, way.node)) {
             cutRegions.add(self.map().regionOf(way.node));
