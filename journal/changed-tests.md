@@ -581,3 +581,15 @@ These tests hold a packet up by cutting only some routes, which a [diversion](di
 A restarted process now [needs only a majority](second-failures.md). Four cases of `SecondFailureTest`, and one each of `AuditLogTest`, `FailoverTest`, `MapInTwoRegionsTest` and `OverriddenPastTest`, were about the full gate, so they reboot the machine where they restarted the process, and assert what they did.
 `MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` took the role `CATCHING_UP` as the sign that the gate had opened, and now looks at the log. Its 12,000 equal writes had also become one batch, so they now differ.
 In `GateStorm`, a quarter of the seeds kill processes where they cut the power. Two thirds of its seeds, and of `Storm`'s, keep a reserve.
+
+## A second reading
+
+A model that made none of them read the changes from "The cluster's version" to "Restarts that no longer wait". It did not run the old forms.
+It did not read the changes to `FloodTest`, the punctual random runs or `bench fault`. The others are as strict as before, except these:
+
+| Test | Verdict |
+|---|---|
+| `ClocksTest`'s single replicas with few peers, and `BusyClusterTest` | Stricter about the time, and **weaker about going on**. Their old forms showed that a lone node or a pair runs timers, which the product no longer does. |
+| `WrongFolderTest` and `SavedCluster` | They had turned diversions off for every case, which is not the default. Now only cases that need a partial cut do. |
+| `RemovedNodeTest` and `RevocationTest` | They demand less than the wishes that they replace, but enough: the removed node gains nothing, and the revoked token gets no session. It can still read `status` on the cut-off node. |
+| Restarts that became reboots | They assert what they did. None put a machine back [with its memory](promise-check.md), which the full gate had covered for a stopped node. |

@@ -1,6 +1,36 @@
 # The promises, checked under faults
 
-## For release 0.4.0
+## For release 0.4.0, after the work on speed
+
+A model that wrote none of the product's changes ran these on clean clones, with fresh seeds and four crowded cores, so speed was not judged.
+Its 19 records, of 254,749 requests and 127 faults and changes, showed no loss, repeat, reordering or false answer. Each had at most a minute of faults, so a rare failure would be missed.
+
+| Commit | Passed on real processes |
+|---|---|
+| 9fd87bab, before the new hot path | Storms in one region and under `spread`. Backups and `abandon` among moves. The third release's folders and backup. The demo, and a small peak with both placements |
+| 0e95556e | A storm with tiny caches |
+| 893d149c | All three releases' folders, backups and tutorials. Storms in one region, with `run_ahead`, and among changes of members. Lost writes after an early release. `abandon` among moves. Backups of a cluster that added its own kernels. The demo |
+| 4c1b9916 | Changes of members among blackouts. Second failures on nine nodes, with no operator |
+
+One record failed: on three nodes, an outage and then a loss needed an `override`, which lost nothing. That is a known issue.
+One more upgrade, at 0e95556e, gave no record. Its six nodes were all still recording the start-up cache when the client gave up. The cache is now made first.
+
+At 893d149c the 94 JUnit cases of known bugs passed, and so did 120 simulated runs. The known bugs' scripts were not run. Three programs aimed at the new designs, on that commit and 0e95556e, and found nothing:
+
+- Sixteen ways to await a call, with inherited, final and shared fields, under faults, moves, upgrades and caches as small as one row: 30 seeds.
+- Keys' lifetimes against a model, through blackouts and a retired kernel: 8 seeds.
+- 145,025 calls on tables against a model, on real nodes, with failed turns, moves and faults.
+
+Reading the changes found more than the runs did. The simulator reproduced each of these:
+
+| Finding | Verdict |
+|---|---|
+| A machine that is put back with its memory passes the [shortened gate](second-failures.md), and can lose commits. With its disk alone put back, it waits | **A new loss** at 4c1b9916. See `GateShortcutsTest.aMachineThatIsPutBack*` |
+| [Two suspended nodes](clocks-of-two-sleepers.md) confirm each other's stale time, and a timer fires early | Fixed in regions of four or more. The first fix missed a call that came through a node that was awake. **Two of a region's three still do it**, even among nine nodes. The manual now says so, which is weaker than its earlier "never early" |
+| A vat that uses time stops while too few other nodes are in reach, as in a cut-off region of one node | Stated in the manual. It is weaker than "calls that do not need the cut region go on" |
+| A token that lists its methods cannot serve a service | Fixed. Seven other tokens gave just what they should |
+
+## For release 0.4.0, before the work on speed
 
 A model that wrote none of this release's changes ran these on clones, with fresh seeds and four crowded cores, so speed was not judged.
 Its 13 records, of 179,351 requests, 301,306 deliveries and 91 faults and changes, showed no loss, repeat, reordering or false answer. Most scenarios ran once, with at most a minute of faults, so a rare failure would be missed.
