@@ -58,6 +58,7 @@ The last two show that a hole as deep as those could escape that many walks.
 
 - Four early walks lost a commit with every rule. The model let a candidate go on collecting votes after it had followed a leader, which `Raft` does not.
 - A life was first announced only at each new term or change of members. Two of 1,000 runs of `SecondFailureStorm` lost that packet in a cut, and a later restart waited. It is now repeated every ten seconds.
+- An override took one missing voter of two for harmless, though it may have gone on with the reserve. Reading found that, and `GateShortcutsTest` showed two leaders. An absent reserve now counts as a missing voter, unless the keepers say that nobody else has its permit.
 
 ## What still waits
 

@@ -270,7 +270,8 @@ final class Member {
         }
         List<Integer> absent = rollCall.absent(log.members());
         if (floor.isOverridden() && rollCall.canGoOnAlone(absent, log.members())) {
-            String problem = "members " + absent + " are most of its voters, so an override cannot go on without them."
+            String problem = "members " + absent + (log.members().reserve() == null ? "" : " and its reserve")
+                    + " are most of its voters, so an override cannot go on without them."
                     + " Start one of them again, even with an empty disk.";
             return ReplicaStatus.waiting(problem, Doubt.TOO_FEW_VOTERS, List.of(), raft.term());
         }

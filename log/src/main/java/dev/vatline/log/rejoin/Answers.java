@@ -103,6 +103,12 @@ final class Answers {
                         .toList();
     }
 
+    /** Whether a reserve is absent, and another than the asker may have its permit. */
+    boolean mayHaveLostReserve(Members members) {
+        Members.Reserve reserve = members.reserve();
+        return reserve != null && !has(reserve.member()) && (permit == null || !permit.allows(reserve.permitFor(self)));
+    }
+
     /**
      * Whether the asker is the reserve, and one voter speaks for the other too. That other can commit nothing without this one, or
      * else a permit. With no learner, it can give nobody a vote either.

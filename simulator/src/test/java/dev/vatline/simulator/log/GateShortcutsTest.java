@@ -129,6 +129,41 @@ final class GateShortcutsTest {
         assertThat(new Story().apply(numberOf(Forgetter.RESERVE))).matches(WAITS);
     }
 
+    @Test
+    void aVoterCannotBeOverriddenOnceTheOtherHasGoneOnWithTheReserve() {
+        Group group = withOneInReserve();
+        group.isolate(1);
+        group.machine(2).start();
+        group.run(10_000);
+        group.commit(3);
+
+        group.machine(1).replica.overrideGate();
+        group.run(20_000);
+
+        assertThat(group.machine(1).leadership).isNull();
+    }
+
+    @Test
+    void theLastVoterCanBeOverriddenIfNoPermitWasGiven() {
+        Group group = withOneInReserve();
+        group.machine(0).destroy();
+        group.run(10_000);
+
+        group.await("an override", () -> group.machine(1).replica.overrideGate());
+
+        assertThat(group.commit(3)).isLessThan(20_000);
+    }
+
+    private static Group withOneInReserve() {
+        Group group = Group.started(1, 3, LogTuning.TINY);
+        group.keepsReserve = true;
+        group.want(group.wanted);
+        group.machine(2).losePower();
+        group.run(6000);
+        group.commit(3);
+        return group;
+    }
+
     private static Ablation always(String type, String rule) {
         return new Ablation(
                 "dev.vatline.log." + type, rule, code -> code.iconst_1().ireturn());
