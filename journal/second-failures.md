@@ -10,7 +10,7 @@ So the evidence must join every commit, or the wait must stay.
 |---|---|
 | Assume that disks never go back | One old disk would lose commits. |
 | A silent voter keeps its vote | Every reboot beside a dead node would wait, [for hours instead of seconds](bug-second-failure-needs-an-operator.md). |
-| **A note in the machine's memory** | Chosen. It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
+| **A note in the machine's memory** | Built, and [off by default](#why-notes-are-off). It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
 | **A permit from the keepers** | Chosen. It costs one commit of the map, and only after a second failure. |
 | Voters save on disk which processes they let in | Not needed. A peer that has forgotten just does not vouch, so its own note in memory will do. |
 
@@ -19,6 +19,17 @@ So the evidence must join every commit, or the wait must stay.
 A disk that matches its note has all that was acknowledged from that machine, so the restart is plain Raft's. The hole is a node that has meanwhile run on another machine: the first one's disk and memory then agree, and both are old.
 So each unbroken run of notes has a random **life**. Peers learn a life only from a replica that is past the gate, and forget it when that member asks under another.
 The other machine had to ask one of any majority, unless the node had lost its vote. So a peer vouches only if it knows of no committed change of members that the asker lacks.
+
+### Why notes are off
+
+They were first on by default, on the guess that tmpfs never goes back with a disk. An independent check showed that it does: stop a node, take a snapshot of its virtual machine with the memory, run on, and put it back.
+The note matches and the life is the same, so a peer that is behind vouches, and with the third silent they lose commits. The full gate had survived that. Neither the model nor the storms had such a fault.
+
+| Cure | Verdict |
+|---|---|
+| A new life at each start | A peer that was cut off during that start still knows the old one. |
+| Peers check that the machine's time since boot has kept up with their own | Untried. Safety would rest on what a hypervisor does to that clock. |
+| **The operator says that no machine is put back** | Chosen: `VATLINE_MEMORY`. |
 
 ## The reserve
 
@@ -30,7 +41,7 @@ Raft needs no permit for that. The gate does: it skips a silent reserve, which i
 - The reserve of a change that may not have committed still counts, like a former voter.
 - A reserve that has rebooted needs only one voter, if the other has no permit and there is no learner to promote. That is why each reserve gets only one permit.
 
-The price is that a machine which reboots beside a dead node waits for the map's leader. So a kernel on the keepers' own nodes, which could gain nothing, keeps no reserve.
+The price is that a node which restarts beside a dead node waits for the map's leader. So a kernel on the keepers' own nodes, which could gain nothing, keeps no reserve.
 An `override map` that loses commits can lose a permit. An old disk of that kernel at the same time could then go unnoticed.
 
 ## The model
@@ -64,7 +75,7 @@ The last two show that a hole as deep as those could escape that many walks.
 
 | Case | Why |
 |---|---|
-| A machine reboots while a lost or frozen node still has its vote | The argument above. |
+| A node restarts without notes while a lost or frozen node still has its vote | The argument above. |
 | An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
 | The last voter restarts before the reserve has its vote back | Only the lost voter would know that it had run elsewhere. |
 | A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |

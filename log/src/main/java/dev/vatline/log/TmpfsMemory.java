@@ -30,9 +30,14 @@ record TmpfsMemory(Path folder) implements MachineMemory {
     private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rwx------");
     private static final String DATA_LINK = "data";
 
-    /** In the folder that systemd gives a service, or else in shared memory. */
+    /**
+     * In the folder that {@code VATLINE_MEMORY} names, so that a restarted process need not wait for a lost peer. That is off by default,
+     * since a virtual machine that is put back with its memory would pass for current. Turn it on where no machine ever is. See
+     * journal/second-failures.md.
+     */
     static MachineMemory of(Path data) {
-        return in(Path.of(Objects.requireNonNullElse(System.getenv("RUNTIME_DIRECTORY"), "/dev/shm")), data);
+        String tmpfs = Objects.requireNonNullElse(System.getenv("VATLINE_MEMORY"), "");
+        return tmpfs.isEmpty() ? NONE : in(Path.of(tmpfs), data);
     }
 
     static MachineMemory in(Path tmpfs, Path data) {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Resume a kernel whose replicas wait for a node that is gone for good.",
             "",
-            "After a reboot a replica cannot tell whether its disk has gone back in time, so it waits to hear from"
+            "A replica that restarts cannot tell whether its disk has gone back in time, so it waits to hear from"
                     + " both of its peers. If you can bring the missing node back, even with an empty disk, do that."
                     + " Otherwise make sure that it is stopped: the replicas that answer go on without it.",
             "",

@@ -39,6 +39,7 @@ public final class SimulatedDisk {
     private long syncDelayNanos;
     private long capacityBytes = UNLIMITED;
     private @Nullable Written lastLogWrite;
+    private boolean keepsNotes;
     private boolean failingUnlinks;
     private boolean failingSyncs;
     private long syncs;
@@ -54,7 +55,13 @@ public final class SimulatedDisk {
         return new Storage(
                 new Mount(this, root, "disk"),
                 Mount.CHECKPOINTS,
-                group -> pages.computeIfAbsent(group, MachineMemory.NONE::page));
+                group -> pages.compute(
+                        group, (_, kept) -> keepsNotes && kept != null ? kept : MachineMemory.NONE.page(group)));
+    }
+
+    /** Lets notes in memory outlive their process, as {@code VATLINE_MEMORY} does. */
+    public void keepNotes() {
+        keepsNotes = true;
     }
 
     /** Each sync takes a time in this range. Both can be zero. */

@@ -36,6 +36,7 @@ final class GateShortcutsTest {
         private static String play(Forgetter kind) {
             Group group = Group.started(1, 3, LogTuning.TINY);
             group.keepsReserve = true;
+            group.keepsNotes = true;
             group.want(group.wanted);
             group.commit(3);
             Machine forgetter = group.machine(1);
@@ -81,9 +82,23 @@ final class GateShortcutsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its note goes back with its disk", withExceptions = AssertionError.class)
     void aMachineThatIsPutBackWithItsMemoryLosesNoCommit() {
+        assertOutlivesAMachineThatIsPutBack(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its note goes back with its disk, which is why notes are off by default",
+            withExceptions = AssertionError.class)
+    void aMachineThatIsPutBackWithItsNotesLosesNoCommit() {
+        assertOutlivesAMachineThatIsPutBack(true);
+    }
+
+    private static void assertOutlivesAMachineThatIsPutBack(boolean keepsNotes) {
         Group group = Group.started(1, 3, LogTuning.TINY);
+        if (keepsNotes) {
+            group.machines.forEach(machine -> machine.disk.keepNotes());
+        }
         group.commit(3);
         group.run(6000);
         Machine reverted = group.machine(1);

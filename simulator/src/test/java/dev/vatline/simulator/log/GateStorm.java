@@ -31,8 +31,6 @@ final class GateStorm {
     private final SplittableRandom random;
     private final Group group;
     private final Keepers keepers;
-    /** Whether only processes are stopped, and not machines. */
-    private final boolean keepsMemory;
 
     private final Set<LogPosition> turningPoints = new HashSet<>();
     private final Map<Machine, List<Copy>> copies = new HashMap<>();
@@ -54,7 +52,7 @@ final class GateStorm {
         }
         group.ledger.valueBytes = 20;
         group.keepsReserve = seed % 3 > 0;
-        keepsMemory = seed % 4 == 3;
+        group.keepsNotes = seed % 4 == 3;
         keepers = new Keepers(group, random.split());
         CommitCheck commits = new CommitCheck();
         group.tap = (link, packet) -> {
@@ -272,7 +270,7 @@ final class GateStorm {
     }
 
     private void stop(Machine machine) {
-        if (keepsMemory) {
+        if (group.keepsNotes) {
             keepers.kill(machine);
         } else {
             keepers.stop(machine);

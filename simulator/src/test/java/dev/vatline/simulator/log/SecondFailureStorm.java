@@ -32,6 +32,7 @@ final class SecondFailureStorm {
             group.regions = List.of("a", "b", "c", "a", "b", "c");
         }
         group.keepsReserve = true;
+        group.keepsNotes = seed % 3 > 0;
         group.ledger.valueBytes = 20;
         group.delayNanos = random.nextInt(3) == 0 ? 30_000_000 : 100_000;
         keepers = new Keepers(group, random.split());
@@ -56,12 +57,12 @@ final class SecondFailureStorm {
         }
     }
 
-    /** A machine that reboots while it still has its vote must wait, so only a long outage is a loss of power. */
+    /** A machine that reboots while it still has its vote must wait, so only a long outage is a loss of power, or goes without notes. */
     private void failTwice() {
         load(30_000, 1000);
         List<Machine> members = shuffledMembers();
         Machine first = members.get(0);
-        boolean isLong = random.nextBoolean();
+        boolean isLong = random.nextBoolean() || !group.keepsNotes;
         stop(first, isLong && random.nextBoolean());
         load(isLong ? random.nextInt(6000, 8000) : random.nextInt(6000), 200);
         keepers.stop(members.get(1));

@@ -39,6 +39,7 @@ class SecondFailureTest {
     private World world;
     private Client client;
     private Tally tally;
+    private boolean keepsNotes;
 
     @ParameterizedTest
     @EnumSource
@@ -53,7 +54,8 @@ class SecondFailureTest {
 
     @ParameterizedTest
     @CsvSource({"2, 1, 0", "0, 1, 1000", "1, 0, 2000", "2, 1, 2900", "1, 2, 3100"})
-    void aLossAndThenARestartNeedNoOperator(int lost, int restarted, int millis) {
+    void withNotesALossAndThenARestartNeedNoOperator(int lost, int restarted, int millis) {
+        keepsNotes = true;
         start(World.plan().regions("east"));
         world.node("east-" + lost).destroy();
         world.run(Duration.ofMillis(millis));
@@ -66,6 +68,8 @@ class SecondFailureTest {
     @CsvSource({"2, 1, 1, true", "0, 1, 3, true", "1, 0, 15, true", "0, 2, 8, true", "2, 0, 6, false", "0, 1, 15, false"
     })
     void anOutageAndThenALossNeedNoOperatorOnNineNodes(int away, int lost, int seconds, boolean isGentle) {
+        // Until it has lost its vote, only its notes can help.
+        keepsNotes = seconds < 5;
         start(World.plan());
         loseDuringOutage(away, lost, seconds, isGentle ? SimulatedNode::stop : SimulatedNode::losePower);
 
@@ -108,7 +112,8 @@ class SecondFailureTest {
     }
 
     @Test
-    void aRestartEarlyInAnothersPauseNeedsNoOperator() {
+    void withNotesARestartEarlyInAnothersPauseNeedsNoOperator() {
+        keepsNotes = true;
         earlyInAPause(SecondFailureTest::restart);
 
         assertServes();
@@ -203,6 +208,9 @@ class SecondFailureTest {
 
     private void start(Plan plan) {
         world = plan.start();
+        if (keepsNotes) {
+            world.nodes().forEach(node -> node.disk().keepNotes());
+        }
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
         tally = client.await(Traffic.create(client, "tally", 0));
