@@ -20,7 +20,6 @@ The last three were shown on bare kernels, by the rows in one step.
 
 **Cost.** Some moves that used to work are refused: with 256 MiB, 150,000 small failed pipelines had moved, and the limit is about 40,000. A drain waits for such a vat until an operator has dealt with its failures.
 
-**What stays.** Seams and answers that come after the vat has stopped are not weighed. A cut connection still reads all of its vat's `whenCut` waits in one step. Two million of them ended nodes with 256 MiB. That happens in a turn, which is then [parked](bug-held-turn-was-never-accused.md).
-In pages, a wait could run for a connection that its reference had left, or miss a short cut.
+**What stays.** Seams and answers that come after the vat has stopped are not weighed. A cut connection's waits [go by the page too](bug-cut-read-all-waits.md).
 
-**Test.** `LongStepsTest`. `aCutReadsFewOfItsVatsWaitsAtOnce` is expected to fail.
+**Test.** `LongStepsTest`.

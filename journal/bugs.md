@@ -236,6 +236,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat waited for the next process](bug-stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](bug-long-steps-of-moves-and-merges.md)
+- [A cut read all of its vat's waits in one step](bug-cut-read-all-waits.md)
 - [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
 - [Some results of another version were still misjudged](bug-results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](bug-views-that-look-like-owners.md)

@@ -22,7 +22,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a step touches stays in the heap until its batch ends, so no step may grow with what a vat has saved. */
 class LongStepsTest {
@@ -153,7 +152,6 @@ class LongStepsTest {
     }
 
     @Test
-    @ExpectedToFail("a cut looks at all of its vat's waits for one in a single step")
     void aCutReadsFewOfItsVatsWaitsAtOnce() {
         Script small = new Script(Settings.DEFAULT.with(new Caps(10_000, 50_000, 1_000_000, 1_000_000, 100)));
         long ann = small.vat("ann", 1);
@@ -205,7 +203,7 @@ class LongStepsTest {
         return most[0];
     }
 
-    private static long count(Machine machine, Space space) {
+    static long count(Machine machine, Space space) {
         return machine.rows
                 .scan(new byte[] {space.code()}, new byte[] {(byte) (space.code() + 1)}, Integer.MAX_VALUE, false)
                 .size();

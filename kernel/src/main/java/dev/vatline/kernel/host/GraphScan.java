@@ -101,6 +101,7 @@ public final class GraphScan {
                     GAPS,
                     BLOB_DRAFTS,
                     TIME_WAITS,
+                    CUT_SWEEPS,
                     SAVED_SIZES,
                     SIZE_NOTES,
                     ABANDONED,

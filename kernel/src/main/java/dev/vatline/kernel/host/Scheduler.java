@@ -70,7 +70,8 @@ public record Scheduler(
             hasMore &= vat.isSession
                     || vat.isEnding
                     || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
-                    || heldTurns.has(id);
+                    || heldTurns.has(id)
+                    || continuations.cutWaits.isSweeping(id);
         } while (hasMore && steps < budget && !slice.isOver(steps));
         TimeWaits.sliceEnds(vat);
         vats.endSlice(vat, hasMore);
@@ -110,6 +111,10 @@ public record Scheduler(
 
     /** Returns false if there was nothing to do. */
     private boolean step(Vat vat) {
+        if (continuations.cutWaits.isSweeping(vat.id)) {
+            continuations.cutWaits.sweep(vat.id);
+            return true;
+        }
         if (turns.timeWaits.has(vat.id)) {
             return false;
         }

@@ -141,6 +141,10 @@ public final class RowShipping {
             last.add(new CopiedRow(Key.toBytes(Space.SEAMS, ticket, 0), protocol.seams.handOver(ticket)));
         }
         last.add(rows.read(Key.toBytes(Space.VATS, move.vat, 0)));
+        byte[] sweep = protocol.connections.handOverSweep(move.vat);
+        if (sweep != null) {
+            last.add(new CopiedRow(Key.toBytes(Space.CUT_SWEEPS, move.vat, 0), sweep));
+        }
         for (long connection : protocol.connections.of(move.vat)) {
             last.add(new CopiedRow(
                     Key.toBytes(Space.CONNECTIONS, move.vat, connection),

@@ -23,6 +23,7 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -75,12 +76,22 @@ public final class Connections {
         }
     }
 
-    /** Hears that a vat's send has been refused, before those who wait for that connection's cut are told. */
-    public interface CutListener {
-        void refused(long vat);
+    /**
+     * How far a vat has got in putting each wait for a cut with the connection that its reference now uses. Until it is through,
+     * none is told, and no cut ends.
+     */
+    public record Sweep(int connection, long fromId) {
+        private static final Sweep START = new Sweep(0, 0);
+
+        void write(Encoder out) {
+            out.number(connection).number(fromId);
+        }
+
+        static Sweep read(Decoder in) {
+            return new Sweep(in.count(), in.number());
+        }
     }
 
-    public CutListener cutListener = _ -> {};
     public Observer observer = Observer.NONE;
 
     private final Store store;
@@ -92,6 +103,7 @@ public final class Connections {
     private final Mailboxes mailboxes;
     private final Table<Connection> connections;
     private final Rosters<Long> waiters;
+    private final Table<Sweep> sweeps;
 
     Connections(Store store, Caps caps, Alarms alarms, Links links, Places places, Homes homes, Mailboxes mailboxes) {
         this.homes = homes;
@@ -102,6 +114,7 @@ public final class Connections {
         this.places = places;
         this.mailboxes = mailboxes;
         connections = store.table(Space.CONNECTIONS, Connection::write, Connection::read);
+        sweeps = store.table(Space.CUT_SWEEPS, Sweep::write, Sweep::read);
         waiters = new Rosters<>(
                 store, Space.CONNECTION_WAITERS, name -> name, (name, out) -> out.name(name), Decoder::name);
     }
@@ -114,7 +127,7 @@ public final class Connections {
             return null;
         }
         if (row == null || !row.isCut) {
-            cutListener.refused(vat);
+            startSweep(vat);
             observer.connectionCut(mailboxes.nameOf(vat));
             row = connections.editOrAdd(vat, connection, Connection::new);
             row.isCut = true;
@@ -201,6 +214,13 @@ public final class Connections {
         return out.finish();
     }
 
+    /** Takes the row of a leaving vat's sweep, if it has one. That must reach its target ahead of its connections. */
+    public byte @Nullable [] handOverSweep(long vat) {
+        byte[] row = sweeps.encoded(new Key(vat, 0));
+        sweeps.remove(vat, 0);
+        return row;
+    }
+
     /** The vat must have arrived. Its continuations have brought their own waits for a cut. */
     public void takeOver(long vat, int connection, byte[] handedOver) {
         Connection row = connections.editOrAdd(vat, connection, Connection::new);
@@ -216,6 +236,7 @@ public final class Connections {
 
     /** Stops counting for a vat that has ended, since credits may no longer find it. */
     public void end(long vat) {
+        sweeps.remove(vat, 0);
         for (long connection : of(vat)) {
             clear(vat, (int) connection, Objects.requireNonNull(connections.edit(vat, connection)));
         }
@@ -266,10 +287,32 @@ public final class Connections {
         review(vat, connection, row);
     }
 
-    /** The continuations that wait for a connection's cut, in order. */
-    public List<Long> awaitingCut(long vat, int connection) {
+    /** A page of the continuations that wait for a connection's cut, from {@code fromId} up. */
+    public long[] awaitingCut(long vat, int connection, long fromId) {
         Connection row = connections.peek(vat, connection);
-        return row == null ? List.of() : waiters.list(row.fearingCut);
+        return row == null ? new long[0] : waiters.names(row.fearingCut, fromId, STEP_WAITERS);
+    }
+
+    /** A vat's sweep, if one is under way. */
+    public @Nullable Sweep sweepOf(long vat) {
+        return sweeps.size() == 0 ? null : sweeps.peek(vat, 0);
+    }
+
+    public void advanceSweep(long vat, Sweep sweep) {
+        sweeps.put(vat, 0, sweep);
+    }
+
+    /** Takes a sweep on to the vat's next connection. After the last, the waits for those that are cut are told. */
+    public void sweepPast(long vat, int connection) {
+        long[] next = connections.minors(vat, connection + 1L, 1);
+        if (next.length > 0) {
+            advanceSweep(vat, new Sweep((int) next[0], 0));
+            return;
+        }
+        sweeps.remove(vat, 0);
+        for (long each : of(vat)) {
+            review(vat, (int) each, Objects.requireNonNull(connections.edit(vat, each)));
+        }
     }
 
     public void cancelAwaitCut(long vat, int connection, long continuation) {
@@ -306,6 +349,17 @@ public final class Connections {
                 .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
                 .limit(limit)
                 .toList();
+    }
+
+    /** Follows a refused send. */
+    void startSweep(long vat) {
+        if (Arrays.stream(of(vat))
+                .anyMatch(each -> !Objects.requireNonNull(connections.peek(vat, each))
+                        .fearingCut
+                        .isEmpty())) {
+            advanceSweep(vat, Sweep.START);
+            mailboxes.wake(vat);
+        }
     }
 
     private void clear(long vat, int connection, Connection row) {
@@ -359,6 +413,9 @@ public final class Connections {
 
     /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */
     private void review(long vat, int connection, Connection row) {
+        if (row.isCut && sweepOf(vat) != null) {
+            return;
+        }
         boolean isLinkClear = connection == Charge.SESSION || links.backlogBytes(connection) <= caps.linkBytes() / 2;
         boolean hasRoom = isLinkClear && row.undeliveredBytes <= caps.softBytes() / 2;
         for (int i = 0; i < STEP_WAITERS && row.isCut && !row.fearingCut.isEmpty(); i++) {

@@ -22,4 +22,7 @@ public interface Mailboxes {
 
     /** What a vat is called, or nothing if it has ended. */
     String nameOf(long vat);
+
+    /** Has a vat that is here take a step, though it may have no mail. */
+    void wake(long vat);
 }

@@ -141,7 +141,7 @@ public final class Sending {
             direct.breakWith(cut);
             if (entry.mentions + direct.mentions > 0 && actor.noteRefusal()) {
                 // The reference may have come to its connection only after the cut.
-                connections.cutListener.refused(vat);
+                connections.startSweep(vat);
             }
             refuse(vat, result, cut);
             return;

@@ -3,12 +3,11 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Queues of any length from which a member can also leave early, by its name. Each step costs constant time. */
@@ -64,18 +63,16 @@ public final class Rosters<V> {
         roster.tail = name;
     }
 
-    /** Every member, in order. */
-    public List<V> list(Roster<V> roster) {
-        List<V> all = new ArrayList<>();
-        if (roster.first != null) {
-            all.add(roster.first);
-        }
-        for (long name = roster.head; name != Names.NONE; ) {
-            Member<V> member = Objects.requireNonNull(members.peek(roster.id, name));
-            all.add(member.value);
-            name = member.next;
-        }
-        return all;
+    /** Up to {@code limit} of the members' names, from {@code fromName} up. */
+    public long[] names(Roster<V> roster, long fromName, int limit) {
+        LongStream first = roster.first == null ? LongStream.empty() : LongStream.of(nameOf.applyAsLong(roster.first));
+        LongStream others = roster.id == Names.NONE
+                ? LongStream.empty()
+                : LongStream.of(members.minors(roster.id, fromName, limit));
+        return LongStream.concat(first.filter(name -> name >= fromName), others)
+                .sorted()
+                .limit(limit)
+                .toArray();
     }
 
     /** The only member, or null if there are none or several. */

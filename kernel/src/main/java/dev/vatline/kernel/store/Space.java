@@ -149,7 +149,10 @@ public enum Space {
     /** (vat, 0): a vat that waits for the time to be confirmed. */
     TIME_WAITS(72),
     /** (index, 0): the saved sizes of the vats that one batch changed. See {@link SizeRows}. */
-    SIZE_NOTES(73);
+    SIZE_NOTES(73),
+
+    /** (vat, 0): the connection and the id of the next wait to look at, since one of its connections was cut. */
+    CUT_SWEEPS(74);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Continuations {
     private static final int ALARMS_AT_ONCE = 16;
 
+    public final CutWaits cutWaits;
+
     private final Store store;
     private final Vats vats;
     private final Alarms alarms;
@@ -60,7 +62,7 @@ public final class Continuations {
         this.connections = protocol.connections;
         sharedHolds = new StepCounts(store);
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
-        connections.cutListener = new CutWaits(continuations, connections, sending, vats);
+        cutWaits = new CutWaits(continuations, connections, sending, vats);
         dueOnArrival = store.table(Space.DUE_ON_ARRIVAL, (always, out) -> out.flag(always), Decoder::flag);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);

@@ -169,6 +169,11 @@ public final class Vats implements Mailboxes {
         }
     }
 
+    @Override
+    public void wake(long id) {
+        wake(edit(id));
+    }
+
     public void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
