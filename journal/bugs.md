@@ -285,6 +285,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`audit-log` lacked entries during a merge, and exited with 0](bug-lists-during-a-merge.md)
 - [`break` on a move left a vat that nobody could end](bug-break-reached-the-directory.md)
 - [`close()` returned although one-way calls were lost](bug-close-hides-lost-sends.md)
+- [A closed client's empty session stayed for ten minutes](bug-empty-session-stayed.md)
 - [`close()` returned normally although sends made after the session's end were lost](bug-close-hid-late-sends.md)
 - [`failures --retry` gave a client the same call under another id](bug-retry-changed-a-call-id.md)
 - [`failures --vat` left out the failures that a vat had returned](bug-vat-filter-missed-returned-failures.md)

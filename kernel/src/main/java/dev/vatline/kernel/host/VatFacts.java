@@ -150,7 +150,7 @@ record VatFacts(
     }
 
     private Fact.Attendance attendance(Session session) {
-        long lifeMillis = session.isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
+        long lifeMillis = session.lifetimeMillis(settings);
         // Its connection went with an earlier leader, at some time since its alarm was set, and it gets another term.
         long sinceMillis = session.wasConnected ? 0 : session.alarmMillis - lifeMillis;
         return new Fact.Attendance(

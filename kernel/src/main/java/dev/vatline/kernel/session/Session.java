@@ -13,6 +13,9 @@ public final class Session {
 
     private static final int SKIPPED_SERIALS = 64;
 
+    /** A client that has not even acknowledged its first event has probably given this kernel up, and cannot say so. */
+    private static final long UNCONFIRMED_MILLIS = 30_000;
+
     public final long id;
     public final byte[] nameKey;
     public final boolean isLasting;
@@ -81,8 +84,12 @@ public final class Session {
     }
 
     /** How long it outlives its connection. */
-    long lifetimeMillis(Settings settings) {
-        return isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
+    public long lifetimeMillis(Settings settings) {
+        if (isLasting) {
+            return settings.lastingSessionMillis();
+        }
+        boolean isConfirmed = savedRequest > 0 || events.head() > 0;
+        return isConfirmed ? settings.sessionMillis() : Math.min(UNCONFIRMED_MILLIS, settings.sessionMillis());
     }
 
     /** The last serial number that a request may use. Each act can make two names, and to skip many would use the kernel's up. */

@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that has closed leaves nothing behind, whatever happens to its kernel's leader meanwhile. */
 class CloseTest {
@@ -72,7 +71,6 @@ class CloseTest {
     }
 
     @Test
-    @ExpectedToFail("nobody tells a kernel that was cut off, so its empty session waits until it expires")
     void aClientThatClosesBeforeTheKernelThatItGaveUpIsBackLeavesNoSessionThere() {
         SimulatedClient process = world.clientProcess("fickle", "east");
         Client client = process.client();
