@@ -14,5 +14,6 @@ That search can come to a promise whose resolution is still on its way. The plac
 **Cost.** One more kind of resolution in a frame, and an optional flag at the end of a place's row. Old frames and rows read unchanged.
 
 **What stays.** `return last = other.go()` between two kernels is still quadratic: 300 rounds send 26 MB. There each round's own watch follows the loop, and the close that cancels it never catches up. Taking out the probes changed nothing.
+Dropping a watch as it passes the kernel of a watcher that has let go was considered, and not built. Its close would still go along the whole loop. And a watched promise sends no probe, so the dropped watch may be the only search for a cycle.
 
 **Test.** `LoopCostsTest`. `oneThatKeepsEachResultUntilTheNext` is expected to fail.
