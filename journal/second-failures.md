@@ -71,6 +71,19 @@ The last two show that a hole as deep as those could escape that many walks.
 - A life was first announced only at each new term or change of members. Two of 1,000 runs of `SecondFailureStorm` lost that packet in a cut, and a later restart waited. It is now repeated every ten seconds.
 - An override took one missing voter of two for harmless, though it may have gone on with the reserve. Reading found that, and `GateShortcutsTest` showed two leaders. An absent reserve now counts as a missing voter, unless the keepers say that nobody else has its permit.
 
+## What was run
+
+The aim was 100,000 fresh random runs, and these are all that were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default.
+
+| Kind | Runs |
+|---|---|
+| `SecondFailureStorm` | 19,000 |
+| `GateStorm` | 13,000 |
+| `Storm` | 2,000 |
+| `vatline sim`; with `--abandon --spread` | 300; 24 |
+
+Nine real nodes on four busy cores met nine second failures under load, seven of them with notes. None needed an override or lost anything, and each kernel had a leader within nine seconds of its node's start.
+
 ## What still waits
 
 | Case | Why |
