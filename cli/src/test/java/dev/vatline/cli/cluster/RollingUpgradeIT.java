@@ -35,8 +35,9 @@ class RollingUpgradeIT {
     void aClientGoesOnWhileNodesAreUpgradedAndGoBack() throws Exception {
         Launcher old = Launcher.packaged(folder);
         Launcher next = buildNext(old);
-        LocalCluster cluster =
-                LocalCluster.prepare(ClusterPlan.of(2).regions(1).replicas(1), folder.resolve("cluster"));
+        // It ends by reading each kernel on the node that founded it, and the balancer would take one off a slow node.
+        ClusterPlan plan = ClusterPlan.of(2).regions(1).replicas(1).settings("[tuning]\nbalance = false");
+        LocalCluster cluster = LocalCluster.prepare(plan, folder.resolve("cluster"));
         try {
             cluster.startAll(_ -> {});
             upgrade(cluster, old, next);
