@@ -1,6 +1,6 @@
 # Two intact replicas of three can need an override
 
-**Partly fixed** by [notes in memory and permits](second-failures.md). It stays open for a restart in the first seconds without such notes, and for the map's own nodes. `SecondFailureTest` has each such case, expected to fail, and shows that an override mends it without loss.
+**Partly fixed** by [permits](second-failures.md). It stays open for a restart in the first seconds, and for the map's own nodes. `SecondFailureTest` has each such case, expected to fail, and shows that an override mends it without loss.
 
 **How it shows.** One node is down or cut off for three seconds, or [paused for 15](bug-pause-cost-a-vote.md), and loses its vote. Another is lost before it has the vote back. The two that are up have every commit, and wait. The first release went on.
 

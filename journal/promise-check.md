@@ -25,7 +25,7 @@ Reading the changes found more than the runs did. The simulator reproduced each 
 
 | Finding | Verdict |
 |---|---|
-| A machine that is put back with its memory passes the [shortened gate](second-failures.md), and can lose commits. With its disk alone put back, it waits | **A new loss** at 4c1b9916. See `GateShortcutsTest.aMachineThatIsPutBack*` |
+| A machine that is put back with its memory passes the [shortened gate](second-failures.md), and can lose commits. With its disk alone put back, it waits | **A new loss** at 4c1b9916. The notes that caused it have since been removed |
 | [Two suspended nodes](clocks-of-two-sleepers.md) confirm each other's stale time, and a timer fires early | Fixed in regions of four or more. The first fix missed a call that came through a node that was awake. **Two of a region's three still do it**, even among nine nodes. The manual now says so, which is weaker than its earlier "never early" |
 | A vat that uses time stops while too few other nodes are in reach, as in a cut-off region of one node | Stated in the manual. It is weaker than "calls that do not need the cut region go on" |
 | A token that lists its methods cannot serve a service | Fixed. Seven other tokens gave just what they should |

@@ -10,7 +10,7 @@ So the evidence must join every commit, or the wait must stay.
 |---|---|
 | Assume that disks never go back | One old disk would lose commits. |
 | A silent voter keeps its vote | Every reboot beside a dead node would wait, [for hours instead of seconds](bug-second-failure-needs-an-operator.md). |
-| **A note in the machine's memory** | Built, and [off by default](#why-notes-are-off). It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
+| **A note in the machine's memory** | Built, and [removed](#why-notes-were-removed). It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
 | **A permit from the keepers** | Chosen. It costs one commit of the map, and only after a second failure. |
 | Voters save on disk which processes they let in | Not needed. A peer that has forgotten just does not vouch, so its own note in memory will do. |
 
@@ -20,7 +20,7 @@ A disk that matches its note has all that was acknowledged from that machine, so
 So each unbroken run of notes has a random **life**. Peers learn a life only from a replica that is past the gate, and forget it when that member asks under another.
 The other machine had to ask one of any majority, unless the node had lost its vote. So a peer vouches only if it knows of no committed change of members that the asker lacks.
 
-### Why notes are off
+### Why notes were removed
 
 They were first on by default, on the guess that tmpfs never goes back with a disk. An independent check showed that it does: stop a node, take a snapshot of its virtual machine with the memory, run on, and put it back.
 The note matches and the life is the same, so a peer that is behind vouches, and with the third silent they lose commits. The full gate had survived that. Neither the model nor the storms had such a fault.
@@ -29,7 +29,8 @@ The note matches and the life is the same, so a peer that is behind vouches, and
 |---|---|
 | A new life at each start | A peer that was cut off during that start still knows the old one. |
 | Peers check that the machine's time since boot has kept up with their own | Untried. Safety would rest on what a hypervisor does to that clock. |
-| **The operator says that no machine is put back** | Chosen: `VATLINE_MEMORY`. |
+| The operator says that no machine is put back | Built in 3e6b651c. But an option that is known to lose commits is no fix. |
+| **No notes** | Chosen. Their code, and their part of the model, are in 8ccbd4ca. |
 
 ## The reserve
 
@@ -50,7 +51,7 @@ An `override map` that loses commits can lose a permit. An old disk of that kern
 Its gates hear all their answers at once, and it has no shared votes, deleted copies or leader's excuse. The storms have those, on the real code.
 
 A full search was the plan, but each further entry multiplies the states by about 25, and one entry, election and restart already make a million. So it searches those fully, and walks at random through histories of six entries, four elections and four restarts.
-None of 1,500,000 walks lost a commit.
+None of 1,500,000 walks lost a commit. These figures are from the model with notes.
 
 | Without the rule that | First walk that fails |
 |---|---|
@@ -73,7 +74,7 @@ The last two show that a hole as deep as those could escape that many walks.
 
 ## What was run
 
-The aim was 100,000 fresh random runs, and these are all that were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default.
+The aim was 100,000 fresh random runs, and these are all that were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default, and none after their removal.
 
 | Kind | Runs |
 |---|---|
@@ -88,7 +89,7 @@ Nine real nodes on four busy cores met nine second failures under load, seven of
 
 | Case | Why |
 |---|---|
-| A node restarts without notes while a lost or frozen node still has its vote | The argument above. |
+| A node restarts while a lost or frozen node still has its vote | The argument above. |
 | An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
-| The last voter restarts before the reserve has its vote back | Only the lost voter would know that it had run elsewhere. |
+| The last voter restarts before the reserve has its vote back | Its disk could be old. |
 | A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |

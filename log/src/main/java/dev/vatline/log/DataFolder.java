@@ -30,10 +30,10 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final Storage storage;
 
-    private DataFolder(RealDisk disk, FileChannel lock, @Nullable Injection injection, MachineMemory memory) {
+    private DataFolder(RealDisk disk, FileChannel lock, @Nullable Injection injection) {
         this.path = disk.path();
         this.lock = lock;
-        this.storage = new Storage(SlowDisk.ifInjected(disk, injection), new RocksCheckpoints(), memory);
+        this.storage = new Storage(SlowDisk.ifInjected(disk, injection), new RocksCheckpoints());
     }
 
     /**
@@ -48,7 +48,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** As {@link #open(Path, String, String)}, for a node whose injected conditions can slow its disk. */
     public static DataFolder open(Path path, String cluster, String node, @Nullable Injection injection) {
-        DataFolder folder = lock(path, injection, TmpfsMemory::of);
+        DataFolder folder = lock(path, injection);
         try {
             folder.claim("node " + node + " of cluster " + cluster);
             folder.storage.deleteLeftovers();
@@ -66,7 +66,7 @@ public final class DataFolder implements AutoCloseable {
         }
         DataFolder locked;
         try {
-            locked = lock(existing, null, _ -> MachineMemory.NONE);
+            locked = lock(existing, null);
         } catch (IllegalStateException _) {
             return Optional.empty();
         }
@@ -90,7 +90,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static DataFolder lock(Path given, @Nullable Injection injection, Function<Path, MachineMemory> memory) {
+    private static DataFolder lock(Path given, @Nullable Injection injection) {
         try {
             Path path = RealDisk.at(given).path().toRealPath();
             FileChannel channel = FileChannel.open(
@@ -100,7 +100,7 @@ public final class DataFolder implements AutoCloseable {
                 throw inUse(path);
             }
             OPEN_HERE.add(path);
-            return new DataFolder(new RealDisk(path), channel, injection, memory.apply(path));
+            return new DataFolder(new RealDisk(path), channel, injection);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot lock the data folder " + given + ": " + e, e);
         }

@@ -11,7 +11,6 @@ import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
-import dev.vatline.log.raft.Message.Alive;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
@@ -49,8 +48,6 @@ final class Member {
 
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
-    /** An introduction may be lost, so it is repeated this often. */
-    private static final int INTRODUCTION_TICKS = 100;
 
     private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -84,10 +81,6 @@ final class Member {
     private long answers;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
-    /** The term, and the index of the members, when they were last told of this life. */
-    private @Nullable LogPosition introduced;
-
-    private int ticksSinceIntroduced;
 
     private boolean isApplyScheduled;
 
@@ -109,8 +102,7 @@ final class Member {
 
         long generation = recovery.generation();
 
-        writer = new LogWriter(
-                scope, recovery.files(), context.tuning(), context.random(), this::noteSync, this::afterSync);
+        writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::afterSync);
         log = writer.log();
         store = new ReplicaRows(
                 scope,
@@ -131,8 +123,6 @@ final class Member {
     }
 
     void start() {
-        noteSync();
-        introduce();
         // Before the first poll goes out, since that tells the other founders that this one has joined.
         noteIfRepaired();
         applier.hurry(writer.commitIndex());
@@ -187,7 +177,7 @@ final class Member {
                 floor.receive(member, answer);
                 rollCall.receive(member, answer);
             }
-            case SnapshotProgress _, SnapshotPart _, Alive _ -> {}
+            case SnapshotProgress _, SnapshotPart _ -> {}
         }
         advance();
     }
@@ -205,7 +195,6 @@ final class Member {
         } else if (term == null) {
             watch.tick(leader());
         }
-        introduce();
         snapshots.tick(raft.term());
         store.tick();
         scrub.tick();
@@ -352,17 +341,10 @@ final class Member {
     private void reply(int member, Ask ask) {
         releases.distrust(member);
         answers++;
-        context.peers().send(member, new Alive(context.note().life()));
         if (term == null && writer.unfinishedWriteNanos() > HUNG_DISK_NANOS) {
-            context.peers()
-                    .send(
-                            member,
-                            answer(
-                                    ask.nonce(),
-                                    writer.syncedIndex(),
-                                    context.note().knows(member)));
+            context.peers().send(member, answer(ask.nonce(), writer.syncedIndex()));
         } else {
-            Answer answer = answer(ask.nonce(), log.lastIndex(), context.note().knows(member));
+            Answer answer = answer(ask.nonce(), log.lastIndex());
             writer.afterSync(() -> context.peers().send(member, answer));
         }
     }
@@ -383,24 +365,6 @@ final class Member {
     private void abandonLeader() {
         raft.abandonLeader();
         advance();
-    }
-
-    private void noteSync() {
-        LogPosition synced = synced();
-        context.note().record(pledge().term(), floor.isAbove(synced) ? LogPosition.ORIGIN : synced);
-    }
-
-    /** Lets the other members vouch for this replica if it restarts. */
-    private void introduce() {
-        LogPosition now = new LogPosition(log.members().index(), raft.term());
-        if (!now.equals(introduced) || ++ticksSinceIntroduced == INTRODUCTION_TICKS) {
-            ticksSinceIntroduced = 0;
-            introduced = now;
-            log.members().withReserveVoting().all().stream()
-                    .filter(member -> member != context.self())
-                    .forEach(member -> context.peers()
-                            .send(member, new Alive(context.note().life())));
-        }
     }
 
     private void afterSync() {
@@ -508,14 +472,10 @@ final class Member {
     }
 
     private RejoinCheck newGate() {
-        return new RejoinCheck(
-                context.self(),
-                answer(context.random().nextLong(), log.lastIndex(), false),
-                context.note(),
-                context.peers());
+        return new RejoinCheck(context.self(), answer(context.random().nextLong(), log.lastIndex()), context.peers());
     }
 
-    private Answer answer(long nonce, long lastIndex, boolean knowsAsker) {
+    private Answer answer(long nonce, long lastIndex) {
         return new Answer(
                 nonce,
                 raft.term(),
@@ -527,8 +487,7 @@ final class Member {
                 false,
                 log.membersAt(lastIndex),
                 log.membersAt(writer.commitIndex()),
-                context.wishes().mapVersion(),
-                knowsAsker);
+                context.wishes().mapVersion());
     }
 
     private Readiness readiness() {

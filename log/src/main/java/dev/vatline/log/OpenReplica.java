@@ -16,7 +16,6 @@ import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.rejoin.LoneVoterCheck;
-import dev.vatline.log.rejoin.MemoryNote;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.Mark;
@@ -77,10 +76,6 @@ final class OpenReplica implements Replica {
     @Override
     public void receive(int sender, byte[] packet) {
         Message message = Packets.decode(packet);
-        if (phase instanceof Closed) {
-            return;
-        }
-        context.note().heard(sender, message);
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> member.receive(sender, message));
         } else if (phase instanceof Waiting waiting) {
@@ -268,19 +263,12 @@ final class OpenReplica implements Replica {
     }
 
     private void enterGate(Recovery recovery) {
-        long nonce = context.random().nextLong();
-        MemoryNote note = context.note();
-        if (!recovery.damage().isEmpty()
-                || recovery.files().pledge().isImpaired()
-                || !note.matches(recovery.files().log().last())) {
-            note.beginLife(nonce);
-        }
         Answer own = recovery.answer(
-                nonce,
-                beforeDamage == null ? note.term() : beforeDamage.pledge.term(),
+                context.random().nextLong(),
+                beforeDamage == null ? 0 : beforeDamage.pledge.term(),
                 context.wishes().mapVersion());
         LogPosition held = beforeDamage == null ? null : beforeDamage.synced;
-        RejoinCheck gate = new RejoinCheck(context.self(), own, held, note, context.peers());
+        RejoinCheck gate = new RejoinCheck(context.self(), own, held, context.peers());
         phase = new Waiting(recovery, gate, new Lender(context, scope, recovery), new ArrayList<>());
         tick();
     }
@@ -299,9 +287,7 @@ final class OpenReplica implements Replica {
     }
 
     private void pass(Waiting waiting) {
-        if (!waiting.gate().hasForgottenNothing()) {
-            floor.raiseTo(waiting.gate());
-        }
+        floor.raiseTo(waiting.gate());
         pass(waiting, waiting.pledge());
     }
 
@@ -333,7 +319,6 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving && solitude.isChallengedBy(context.wishes())) {
             restart(new Busy(Role.OPENING, ""), 0, () -> {});
             memory = null;
-            context.note().record(0, LogPosition.ORIGIN);
         }
     }
 

@@ -157,8 +157,7 @@ final class Recovery {
                 isDamaged && !files.hasNoTerm(),
                 log.members(),
                 log.membersAt(files.commitIndex()),
-                mapVersion,
-                false);
+                mapVersion);
     }
 
     /** Whether its log may have entries that damage keeps it from using, and is not known to differ from its group's. */

@@ -9,7 +9,6 @@ import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
-import dev.vatline.log.rejoin.MemoryNote;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -106,11 +105,8 @@ public interface Replica {
             }
         };
         RandomGenerator random = new SplittableRandom(identity.seed());
-        MemoryNote note = new MemoryNote(storage.memory().page(identity.group()));
         return new OpenReplica(
-                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), note, random),
-                loop,
-                storage);
+                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.vatline.log;
 
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.rejoin.DesiredMembers;
-import dev.vatline.log.rejoin.MemoryNote;
 import java.util.random.RandomGenerator;
 
 /** What stays the same for as long as a replica is open. */
@@ -12,7 +11,6 @@ record ReplicaContext(
         Replica.Listener listener,
         LogTuning tuning,
         DesiredMembers wishes,
-        MemoryNote note,
         RandomGenerator random) {
 
     int self() {

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Where a node keeps its replicas, and small files of its own. {@link DataFolder} gives the real one. */
-public record Storage(Disk disk, Checkpoints checkpoints, MachineMemory memory) {
+public record Storage(Disk disk, Checkpoints checkpoints) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
     private static final String REPLICA_PREFIX = "replica-";
     private static final String DELETED_PREFIX = "deleted-";
@@ -27,10 +27,6 @@ public record Storage(Disk disk, Checkpoints checkpoints, MachineMemory memory) 
 
     private static final int PROBE_PARTS = 4;
     private static final int SMALL_FILE_VERSION = 1;
-
-    public Storage(Disk disk, Checkpoints checkpoints) {
-        this(disk, checkpoints, MachineMemory.NONE);
-    }
 
     /** The groups that have a replica here. Blocks. */
     public List<Integer> groups() {

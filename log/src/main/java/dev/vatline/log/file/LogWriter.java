@@ -44,7 +44,6 @@ public final class LogWriter implements Persistence {
     private final Log log;
     private final LogTuning tuning;
     private final RandomGenerator random;
-    private final Runnable beforeTelling;
     private final Runnable onSynced;
     private final ArrayDeque<Segment> segments;
     private final ArrayDeque<Segment> spares = new ArrayDeque<>();
@@ -74,25 +73,14 @@ public final class LogWriter implements Persistence {
     private boolean isSealed;
     private boolean hasNoTerm;
 
-    /**
-     * Takes over files that have been adopted.
-     *
-     * @param beforeTelling runs after each sync, before anything that waited for it
-     */
-    public LogWriter(
-            DiskScope scope,
-            LogFiles files,
-            LogTuning tuning,
-            RandomGenerator random,
-            Runnable beforeTelling,
-            Runnable onSynced) {
+    /** Takes over files that have been adopted. */
+    public LogWriter(DiskScope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
         this.scope = scope;
         this.folder = files.folder();
         this.receiptFile = files.receiptFile();
         this.log = files.log();
         this.tuning = tuning;
         this.random = random;
-        this.beforeTelling = beforeTelling;
         this.onSynced = onSynced;
         this.segments = new ArrayDeque<>(files.segments());
         this.pledge = files.pledge();
@@ -360,7 +348,6 @@ public final class LogWriter implements Persistence {
 
         syncs++;
         cache(write.entries());
-        beforeTelling.run();
         while (!waiters.isEmpty() && isSyncedThrough(waiters.getFirst().index)) {
             waiters.remove().task.run();
         }

@@ -60,10 +60,7 @@ public sealed interface Message {
     record TakeOver(int term, LogPosition last) implements Election {}
 
     /** A replica at the gate asks what a peer has. */
-    record Ask(long nonce, long life) implements Message {}
-
-    /** The sender is past the gate. Its life is a number that it keeps for as long as its machine's memory vouches for its disk. */
-    record Alive(long life) implements Message {}
+    record Ask(long nonce) implements Message {}
 
     /**
      * What a replica has on its disk.
@@ -74,7 +71,6 @@ public sealed interface Message {
      * @param members the latest in its log
      * @param settled the latest that it knows to be committed
      * @param mapVersion the version of the cluster's map that its node has
-     * @param knowsAsker whether it has seen the asker past the gate in this life, and in no other since
      */
     record Answer(
             long nonce,
@@ -87,8 +83,7 @@ public sealed interface Message {
             boolean isDamaged,
             Members members,
             Members settled,
-            long mapVersion,
-            boolean knowsAsker)
+            long mapVersion)
             implements Message {
         /**
          * Whether this log has a member all alone, and another shows that the member went on to give others a vote. Not if an
@@ -102,7 +97,7 @@ public sealed interface Message {
                     && !other.members.voters().equals(members.voters());
         }
 
-        public Answer inReplyTo(Ask ask, long currentMapVersion, boolean isKnown) {
+        public Answer inReplyTo(Ask ask, long currentMapVersion) {
             return new Answer(
                     ask.nonce(),
                     term,
@@ -114,8 +109,7 @@ public sealed interface Message {
                     isDamaged,
                     members,
                     settled,
-                    currentMapVersion,
-                    isKnown);
+                    currentMapVersion);
         }
     }
 

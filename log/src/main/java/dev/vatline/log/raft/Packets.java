@@ -3,7 +3,6 @@ package dev.vatline.log.raft;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import dev.vatline.log.raft.Message.Alive;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
@@ -50,8 +49,7 @@ public final class Packets {
             case Ballot(int term, boolean isPoll, boolean isGranted) ->
                 start(4).number(term).flag(isPoll).flag(isGranted);
             case TakeOver(int term, LogPosition last) -> last.encode(start(5).number(term));
-            case Ask(long nonce, long life) -> start(6).number(nonce).number(life);
-            case Alive(long life) -> start(12).number(life);
+            case Ask(long nonce) -> start(6).number(nonce);
             case Answer answer -> encode(answer);
             case Loan(LogPosition previous, LogPosition end, List<LogEntry> entries) ->
                 encode(entries, end.encode(previous.encode(start(11))));
@@ -97,13 +95,12 @@ public final class Packets {
             case 3 -> new Canvass(in.count(), in.choice(Round.values()), LogPosition.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());
             case 5 -> new TakeOver(in.count(), LogPosition.decode(in));
-            case 6 -> new Ask(in.number(), in.number());
+            case 6 -> new Ask(in.number());
             case 7 -> decodeAnswer(in);
             case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
             case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
             case 10 -> new Release(LogPosition.decode(in), in.number(), in.list(Decoder::bytes));
             case 11 -> decodeLoan(in);
-            case 12 -> new Alive(in.number());
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }
@@ -152,7 +149,7 @@ public final class Packets {
                 .flag(answer.isImpaired())
                 .flag(answer.isDamaged());
         answer.members().encode(out);
-        return answer.settled().encode(out).number(answer.mapVersion()).flag(answer.knowsAsker());
+        return answer.settled().encode(out).number(answer.mapVersion());
     }
 
     private static Answer decodeAnswer(Decoder in) {
@@ -167,8 +164,7 @@ public final class Packets {
                 in.flag(),
                 Members.decode(in),
                 Members.decode(in),
-                in.number(),
-                in.flag());
+                in.number());
     }
 
     private static Encoder start(int kind) {

@@ -135,25 +135,6 @@ final class Answers {
     }
 
     /**
-     * Whether the asker's node cannot have run anywhere else in this life. It would have had to ask one of any majority, unless
-     * it had lost its vote, and one of them would know of that too.
-     */
-    boolean showUnbrokenLife(Members own) {
-        IntPredicate vouches = member -> {
-            Answer answer = of(member);
-            return member == self
-                    || (answer != null
-                            && answer.knowsAsker()
-                            && !answer.isImpaired()
-                            && answer.settled().index() <= own.index()
-                            && answer.members().withReserveVoting().voters().contains(self));
-        };
-        return own.voters().size() > 1
-                && own.isMajority(vouches)
-                && best().members().withReserveVoting().isMajority(vouches);
-    }
-
-    /**
      * A leader that has not been replaced. One that was frozen still says that it leads, so its word is not enough. Only a
      * replica that has passed the gate is sure of its term, and the rest must be too few to have elected another.
      */

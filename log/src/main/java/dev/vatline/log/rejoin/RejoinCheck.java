@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Keeps a restarted replica out of its group until it knows the most that it could have forgotten. An old disk looks
  * like any other, so every restart is suspect. Whatever this replica acknowledged or voted for, some other voter has
  * too: so it asks them all, takes their highest term with its vote spent, and then backs no log behind their best.
- *
- * <p>Two kinds of replica need fewer answers: one whose {@link MemoryNote} shows that it has forgotten nothing, and a reserve.
  */
 public final class RejoinCheck {
     private static final int STRANGERS = 16;
@@ -29,7 +27,6 @@ public final class RejoinCheck {
     private final int self;
     private final Answer own;
     private final Peers peers;
-    private final MemoryNote note;
     private final Answers answers;
     private final NavigableSet<Integer> strangers = new TreeSet<>();
     private List<Integer> wanted = List.of();
@@ -41,15 +38,14 @@ public final class RejoinCheck {
     private boolean majorityMayFound;
 
     /** @param own what this replica has, with a nonce that it has never used */
-    public RejoinCheck(int self, Answer own, MemoryNote note, Peers peers) {
-        this(self, own, null, note, peers);
+    public RejoinCheck(int self, Answer own, Peers peers) {
+        this(self, own, null, peers);
     }
 
     /** @param held the end of its log before it met damage, if it remembers that and had forgotten nothing until then */
-    public RejoinCheck(int self, Answer own, @Nullable LogPosition held, MemoryNote note, Peers peers) {
+    public RejoinCheck(int self, Answer own, @Nullable LogPosition held, Peers peers) {
         this.self = self;
         this.own = own;
-        this.note = note;
         this.peers = peers;
         this.answers = new Answers(self, own, held);
         this.mapVersion = own.mapVersion();
@@ -69,7 +65,7 @@ public final class RejoinCheck {
         asked.addAll(strangers);
         asked.remove(self);
 
-        asked.forEach(member -> peers.send(member, new Ask(own.nonce(), note.life())));
+        asked.forEach(member -> peers.send(member, new Ask(own.nonce())));
         // The keepers answer with a commit, and most gates open in their first round.
         if (rounds++ % ROUNDS_PER_QUESTION == 1 && answers.awaitKeepers()) {
             peers.askKeepers(Permit.NONE, answers::put);
@@ -87,21 +83,15 @@ public final class RejoinCheck {
             return;
         }
         if (message instanceof Ask ask) {
-            peers.send(member, own.inReplyTo(ask, mapVersion, note.knows(member)));
+            peers.send(member, own.inReplyTo(ask, mapVersion));
         }
         if (!answers.has(member) && strangers.size() < STRANGERS && strangers.add(member)) {
-            peers.send(member, new Ask(own.nonce(), note.life()));
+            peers.send(member, new Ask(own.nonce()));
         }
     }
 
     public boolean isOpen() {
-        return hasForgottenNothing()
-                || (awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !answers.showNoEntries()));
-    }
-
-    /** Whether its restart is known to have been no worse than a pause. */
-    public boolean hasForgottenNothing() {
-        return isNoted() && answers.showUnbrokenLife(own.members());
+        return awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !answers.showNoEntries());
     }
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
@@ -125,10 +115,7 @@ public final class RejoinCheck {
     }
 
     public Doubt doubt() {
-        if (answers.awaitKeepers()) {
-            return Doubt.KEEPERS_SILENT;
-        }
-        return isNoted() ? Doubt.OTHER_MACHINE : Doubt.OLD_DISK;
+        return answers.awaitKeepers() ? Doubt.KEEPERS_SILENT : Doubt.OLD_DISK;
     }
 
     /** Why it is not open, for an operator. */
@@ -137,9 +124,7 @@ public final class RejoinCheck {
         if (!awaited().isEmpty()) {
             String doubt = own.last().term() == 0
                     ? "it has no data, and cannot know that its group is new"
-                    : isNoted()
-                            ? "it has restarted, and cannot know that its node has not run elsewhere"
-                            : "it has restarted, and cannot know that its disk is current";
+                    : "it has restarted, and cannot know that its disk is current";
 
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
@@ -166,10 +151,6 @@ public final class RejoinCheck {
         int term = answers.all().mapToInt(Answer::term).max().orElseThrow();
         int vote = term == found.term() && found.vote() >= 0 ? found.vote() : self;
         return new Pledge(term, vote, own.isImpaired());
-    }
-
-    private boolean isNoted() {
-        return own.isAtGate() && note.matches(own.last());
     }
 
     /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */

@@ -20,9 +20,6 @@ import java.util.SplittableRandom;
  */
 final class GateModel {
     enum Rule {
-        MEMORY_MATCHES_DISK,
-        PEERS_KNOW_THE_LIFE,
-        PEERS_HAVE_THE_SAME_MEMBERS,
         VOTER_ASKS_KEEPERS,
         RESERVE_ASKS_KEEPERS,
         RESERVE_IS_NO_LEARNER,
@@ -139,8 +136,7 @@ final class GateModel {
             next.leftBehind = null;
             add(next);
         } else if (state.startsLeft > 0) {
-            add(restarted(state, a, "restarts", true));
-            add(restarted(state, a, "reboots", false));
+            add(restarted(state, a, "restarts"));
             if (state.mayForget) {
                 forget(state, a);
             }
@@ -148,13 +144,13 @@ final class GateModel {
     }
 
     private void forget(ModelState state, int a) {
-        ModelState moved = restarted(state, a, "starts on another machine", false);
-        moved.leftBehind = restarted(state, a, "", true).copies[a];
+        ModelState moved = restarted(state, a, "starts on another machine");
+        moved.leftBehind = restarted(state, a, "").copies[a];
         moved.twin = a;
         moved.mayForget = false;
         add(moved);
         for (int index = 1; index <= state.copies[a].synced; index++) {
-            ModelState next = restarted(state, a, "gets an old disk", !rules.contains(Rule.MEMORY_MATCHES_DISK));
+            ModelState next = restarted(state, a, "gets an old disk");
             Copy own = next.copies[a];
             own.log = own.log.at(index);
             own.synced = index;
@@ -165,14 +161,12 @@ final class GateModel {
         }
     }
 
-    private static ModelState restarted(ModelState state, int a, String how, boolean keepsMemory) {
+    private static ModelState restarted(ModelState state, int a, String how) {
         ModelState next = state.after(a, how);
         next.startsLeft--;
         Copy own = next.copies[a];
         own.log = own.log.at(own.synced);
         own.commit = Math.min(own.commit, own.synced);
-        own.isNoted = keepsMemory && (own.isAtGate ? own.isNoted : own.log.rank() >= own.floor);
-        own.known = own.isNoted ? own.known : 0;
         own.isAtGate = true;
         own.floor = 0;
         own.permit = 0;
@@ -197,7 +191,6 @@ final class GateModel {
             Copy other = next.copies[b];
             if (has(heard, b)) {
                 other.synced = other.log.index();
-                other.known &= own.isNoted ? ~0 : ~(1 << a);
                 best = other.log.rank() > best.log.rank() ? other : best;
                 commit = Math.max(commit, other.commit);
                 floor = Math.max(
@@ -211,36 +204,16 @@ final class GateModel {
             required |= best.settled().voters();
             required |= rules.contains(Rule.FORMER_RESERVE_COUNTS) ? calledReserve(next, best.settled()) : 0;
         }
-        boolean isVouchedFor = isVouchedFor(next, a, heard, seats);
-        if (isVouchedFor || (required & ~heard) == 0 || isIdleReserve(next, a, heard, seats)) {
+        if ((required & ~heard) == 0 || isIdleReserve(next, a, heard, seats)) {
             own.isAtGate = false;
-            own.isNoted = false;
             own.hasVoted = true;
-            own.floor = isVouchedFor ? 0 : floor;
+            own.floor = floor;
             add(next);
         }
     }
 
     private int calledReserve(ModelState state, Seats seats) {
         return rules.contains(Rule.VOTER_ASKS_KEEPERS) && state.permitSince >= seats.since() ? seats.reserve() : 0;
-    }
-
-    private boolean isVouchedFor(ModelState state, int a, int heard, Seats best) {
-        Copy own = state.copies[a];
-        int vouchers = 1 << a;
-        for (int b = 0; b < REPLICAS; b++) {
-            Copy other = state.copies[b];
-            boolean agrees = other.settled().index() <= own.log.seats().index()
-                    && has(other.log.seats().withReserveVoting(0).voters(), a);
-            if (has(heard, b)
-                    && (has(other.known, a) || !rules.contains(Rule.PEERS_KNOW_THE_LIFE))
-                    && (agrees || !rules.contains(Rule.PEERS_HAVE_THE_SAME_MEMBERS))) {
-                vouchers |= 1 << b;
-            }
-        }
-        return own.isNoted
-                && own.log.seats().isMajority(vouchers)
-                && best.withReserveVoting(0).isMajority(vouchers);
     }
 
     private boolean isIdleReserve(ModelState state, int a, int heard, Seats best) {

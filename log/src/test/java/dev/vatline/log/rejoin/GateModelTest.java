@@ -31,18 +31,9 @@ final class GateModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "MEMORY_MATCHES_DISK, 0",
-        "PEERS_KNOW_THE_LIFE, 0",
-        "VOTER_ASKS_KEEPERS, 0",
-        "FORMER_RESERVE_COUNTS, 0",
-        "RESERVE_IS_NO_LEARNER, 15000",
-        "ONE_PERMIT, 21000",
-        "PEERS_HAVE_THE_SAME_MEMBERS, 506000",
-        "RESERVE_ASKS_KEEPERS, 870000"
-    })
-    void withoutARuleOneIsLost(Rule missing, long firstSeed) {
-        assertThat(LongStream.range(firstSeed, firstSeed + 100_000)
+    @CsvSource({"VOTER_ASKS_KEEPERS", "FORMER_RESERVE_COUNTS", "RESERVE_IS_NO_LEARNER"})
+    void withoutARuleOneIsLost(Rule missing) {
+        assertThat(LongStream.range(0, 300_000)
                         .mapToObj(seed -> new GateModel(EnumSet.complementOf(EnumSet.of(missing))).walk(seed))
                         .anyMatch(loss -> !loss.isEmpty()))
                 .isTrue();

@@ -55,10 +55,6 @@ final class ModelState implements Cloneable {
         int permit;
         /** Four bits for each follower: the index that it has acknowledged. */
         int acknowledged;
-        /** Whether its machine's memory vouches for its disk. */
-        boolean isNoted;
-        /** The peers whose noted life it knows. */
-        int known = 15;
 
         Seats settled() {
             return log.at(commit).seats;
@@ -81,19 +77,9 @@ final class ModelState implements Cloneable {
         }
 
         long hash(long seed) {
-            int flags = (hasVoted ? 1 : 0) | (isAtGate ? 2 : 0) | (leads ? 4 : 0) | (isNoted ? 8 : 0);
+            int flags = (hasVoted ? 1 : 0) | (isAtGate ? 2 : 0) | (leads ? 4 : 0);
             return mix(
-                    seed ^ log.hash,
-                    synced,
-                    commit,
-                    term,
-                    flags,
-                    floor,
-                    supporters,
-                    canvassed,
-                    permit,
-                    acknowledged,
-                    known);
+                    seed ^ log.hash, synced, commit, term, flags, floor, supporters, canvassed, permit, acknowledged);
         }
 
         @Override

@@ -465,8 +465,7 @@ public final class Health {
         }
         return switch (replica.doubt()) {
             case OLD_DISK -> "has restarted" + waits + ", since its disk could be an old copy";
-            case OTHER_MACHINE ->
-                "has restarted" + waits + ", since the others cannot show that it has not run elsewhere";
+
             case KEEPERS_SILENT -> "has restarted" + waits + ", or from the map's leader";
             case NO_PERMIT -> "cannot be elected" + waits + ", or for a permit from the map's leader";
             case TOO_FEW_VOTERS, NONE -> "hears too few voters" + waits;

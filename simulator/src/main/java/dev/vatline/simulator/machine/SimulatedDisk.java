@@ -1,13 +1,9 @@
 package dev.vatline.simulator.machine;
 
-import dev.vatline.log.MachineMemory;
 import dev.vatline.log.Storage;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +26,12 @@ public final class SimulatedDisk {
     private static final long UNLIMITED = 1L << 60;
 
     private final RandomGenerator random;
-    /** The machine's memory, which lasts until the power fails. No image has it. */
-    private final Map<Integer, ByteBuffer> pages = new HashMap<>();
-
     private SimulatedFolder root = new SimulatedFolder();
     private long leastSyncNanos = 200_000;
     private long mostSyncNanos = 1_000_000;
     private long syncDelayNanos;
     private long capacityBytes = UNLIMITED;
     private @Nullable Written lastLogWrite;
-    private boolean keepsNotes;
     private boolean failingUnlinks;
     private boolean failingSyncs;
     private long syncs;
@@ -52,16 +44,7 @@ public final class SimulatedDisk {
 
     /** What a process is given at its start. */
     public Storage storage() {
-        return new Storage(
-                new Mount(this, root, "disk"),
-                Mount.CHECKPOINTS,
-                group -> pages.compute(
-                        group, (_, kept) -> keepsNotes && kept != null ? kept : MachineMemory.NONE.page(group)));
-    }
-
-    /** Lets notes in memory outlive their process, as {@code VATLINE_MEMORY} does. */
-    public void keepNotes() {
-        keepsNotes = true;
+        return new Storage(new Mount(this, root, "disk"), Mount.CHECKPOINTS);
     }
 
     /** Each sync takes a time in this range. Both can be zero. */
@@ -77,7 +60,6 @@ public final class SimulatedDisk {
     /** Loses any part of what was not synced: sectors, lengths, and the making, renaming and deleting of files. */
     public void losePower() {
         root.losePower(random);
-        pages.clear();
     }
 
     /**

@@ -109,7 +109,7 @@ class AuditLogTest {
     @Test
     void anOverrideIsListedThoughNothingCouldCommitAndItsNodeThenRestarted() {
         world.node("east-0").destroy();
-        world.node("east-1").losePower();
+        world.node("east-1").crash();
         world.node("east-1").restart();
         world.run(Duration.ofSeconds(5));
 

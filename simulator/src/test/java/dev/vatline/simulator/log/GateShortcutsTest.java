@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import dev.vatline.oracle.Ablation;
 import dev.vatline.simulator.machine.SimulatedDisk;
-import java.nio.ByteBuffer;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas commit without the third. One of them forgets that and meets the third, and no shortcut may let those two go on. */
 @SuppressWarnings("EnumOrdinal")
@@ -36,7 +34,6 @@ final class GateShortcutsTest {
         private static String play(Forgetter kind) {
             Group group = Group.started(1, 3, LogTuning.TINY);
             group.keepsReserve = true;
-            group.keepsNotes = true;
             group.want(group.wanted);
             group.commit(3);
             Machine forgetter = group.machine(1);
@@ -77,36 +74,20 @@ final class GateShortcutsTest {
     }
 
     @Test
-    void aFolderThatIsBehindItsNoteWaits() throws ReflectiveOperationException {
-        assertWaitsBecauseOf(Forgetter.VOTER_ON_AN_OLD_FOLDER, always("rejoin.MemoryNote", "matches"));
+    void aFolderThatIsBehindItsNoteWaits() {
+        assertThat(new Story().apply(numberOf(Forgetter.VOTER_ON_AN_OLD_FOLDER)))
+                .matches(WAITS);
     }
 
     @Test
-    void aMachineThatIsPutBackWithItsMemoryLosesNoCommit() {
-        assertOutlivesAMachineThatIsPutBack(false);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "its note goes back with its disk, which is why notes are off by default",
-            withExceptions = AssertionError.class)
-    void aMachineThatIsPutBackWithItsNotesLosesNoCommit() {
-        assertOutlivesAMachineThatIsPutBack(true);
-    }
-
-    private static void assertOutlivesAMachineThatIsPutBack(boolean keepsNotes) {
+    void aStoppedMachineThatIsPutBackLosesNoCommit() {
         Group group = Group.started(1, 3, LogTuning.TINY);
-        if (keepsNotes) {
-            group.machines.forEach(machine -> machine.disk.keepNotes());
-        }
+
         group.commit(3);
         group.run(6000);
         Machine reverted = group.machine(1);
         reverted.kill();
         SimulatedDisk.Image disk = reverted.disk.copy();
-        ByteBuffer page = reverted.disk.storage().memory().page(7);
-        byte[] memory = new byte[page.capacity()];
-        page.get(0, memory);
         reverted.start();
         group.run(1500);
         group.isolate(2);
@@ -115,7 +96,6 @@ final class GateShortcutsTest {
 
         reverted.kill();
         reverted.disk.restore(disk);
-        page.put(0, memory);
         group.blocked.clear();
         group.isolate(0);
         reverted.start();
@@ -125,8 +105,9 @@ final class GateShortcutsTest {
     }
 
     @Test
-    void aNodeThatHasRunElsewhereWaits() throws ReflectiveOperationException {
-        assertWaitsBecauseOf(Forgetter.VOTER_ON_ITS_FIRST_MACHINE, always("rejoin.MemoryNote", "knows"));
+    void aNodeThatHasRunElsewhereWaits() {
+        assertThat(new Story().apply(numberOf(Forgetter.VOTER_ON_ITS_FIRST_MACHINE)))
+                .matches(WAITS);
     }
 
     @Test
@@ -177,11 +158,6 @@ final class GateShortcutsTest {
         group.run(6000);
         group.commit(3);
         return group;
-    }
-
-    private static Ablation always(String type, String rule) {
-        return new Ablation(
-                "dev.vatline.log." + type, rule, code -> code.iconst_1().ireturn());
     }
 
     private static void assertWaitsBecauseOf(Forgetter kind, Ablation withoutRule) throws ReflectiveOperationException {

@@ -52,7 +52,6 @@ final class GateStorm {
         }
         group.ledger.valueBytes = 20;
         group.keepsReserve = seed % 3 > 0;
-        group.keepsNotes = seed % 4 == 3;
         keepers = new Keepers(group, random.split());
         CommitCheck commits = new CommitCheck();
         group.tap = (link, packet) -> {
@@ -145,7 +144,7 @@ final class GateStorm {
         group.run(300);
         keepers.promptness = 1;
         group.machines.forEach(keepers::start);
-        stop(anyMachine());
+        keepers.stop(anyMachine());
         group.blocked.clear();
         group.run(30_000);
         group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.overrideGate());
@@ -269,16 +268,8 @@ final class GateStorm {
         }
     }
 
-    private void stop(Machine machine) {
-        if (group.keepsNotes) {
-            keepers.kill(machine);
-        } else {
-            keepers.stop(machine);
-        }
-    }
-
     private void blackOut() {
-        group.machines.forEach(this::stop);
+        group.machines.forEach(keepers::stop);
         group.machines.forEach(keepers::start);
     }
 
@@ -291,7 +282,7 @@ final class GateStorm {
                 group.blocked.clear();
                 group.isolate(machine.id);
             }
-            case 7 -> stop(machine);
+            case 7 -> keepers.stop(machine);
             case 8, 9 -> group.machines.forEach(keepers::start);
             case 10 -> blackOut();
             case 11 -> freeze(machine);
@@ -338,7 +329,7 @@ final class GateStorm {
             return false;
         }
         mayHarm = false;
-        stop(machine);
+        keepers.stop(machine);
         if (random.nextInt(4) == 0) {
             machine.disk.erase();
             machine.seat = keepers.first();

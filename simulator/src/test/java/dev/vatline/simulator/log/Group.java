@@ -51,7 +51,6 @@ final class Group {
     long largestPacket;
     int leaderships;
     boolean keepsReserve;
-    boolean keepsNotes;
     private Permit permit = Permit.NONE;
     private final Map<List<Integer>, Long> linkFreeNanos = new HashMap<>();
 

@@ -70,9 +70,7 @@ final class Machine implements Replica.Listener, Replica.Transport {
     }
 
     void start() {
-        if (group.keepsNotes) {
-            disk.keepNotes();
-        }
+
         leadership = null;
         process = new SimulatedProcess(group.timeline, 0).using(disk);
         loop = process.newLoop();

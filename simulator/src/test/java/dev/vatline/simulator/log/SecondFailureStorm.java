@@ -32,7 +32,6 @@ final class SecondFailureStorm {
             group.regions = List.of("a", "b", "c", "a", "b", "c");
         }
         group.keepsReserve = true;
-        group.keepsNotes = seed % 3 > 0;
         group.ledger.valueBytes = 20;
         group.delayNanos = random.nextInt(3) == 0 ? 30_000_000 : 100_000;
         keepers = new Keepers(group, random.split());
@@ -57,14 +56,13 @@ final class SecondFailureStorm {
         }
     }
 
-    /** A machine that reboots while it still has its vote must wait, so only a long outage is a loss of power, or goes without notes. */
+    /** A replica that restarts while it still has its vote must wait, so the outage is longer than that. */
     private void failTwice() {
         load(30_000, 1000);
         List<Machine> members = shuffledMembers();
         Machine first = members.get(0);
-        boolean isLong = random.nextBoolean() || !group.keepsNotes;
-        stop(first, isLong && random.nextBoolean());
-        load(isLong ? random.nextInt(6000, 8000) : random.nextInt(6000), 200);
+        stop(first, random.nextBoolean());
+        load(random.nextInt(6000, 8000), 200);
         keepers.stop(members.get(1));
         load(random.nextInt(random.nextBoolean() ? 500 : 5000), 200);
         keepers.start(first);

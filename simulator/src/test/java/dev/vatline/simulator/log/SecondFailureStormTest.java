@@ -36,11 +36,7 @@ final class SecondFailureStormTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "MemoryNote, matches, 1, a commit is lost",
-        "MemoryNote, matches, 0, never saw more commits",
-        "RollCall, needsReserve, 0, never saw more commits"
-    })
+    @CsvSource({"RollCall, needsReserve, 0, never saw more commits"})
     void aWrongRuleWouldBeFound(String type, String rule, int always, String wanted)
             throws ReflectiveOperationException {
         Ablation fault = new Ablation(

@@ -158,7 +158,7 @@ class FailoverTest {
         Operator operator = new Operator(world, "east");
         assertThat(operator.ask(new AdminRequest.OverrideGate(0))).isInstanceOf(AdminReply.Refused.class);
         world.node("east-0").destroy();
-        world.node("east-1").losePower();
+        world.node("east-1").crash();
         world.node("east-1").restart();
         world.run(Duration.ofSeconds(5));
 
@@ -167,7 +167,6 @@ class FailoverTest {
                 .contains("kernel 1 has no leader")
                 .anyMatch(
                         problem -> problem.startsWith("kernel 1 on east-1 has restarted, and waits to hear from east-0")
-                                && problem.contains("its disk could be an old copy")
                                 && problem.contains("vatline override"));
 
         for (int group : List.of(0, 1, 2, Charter.KEEPERS)) {

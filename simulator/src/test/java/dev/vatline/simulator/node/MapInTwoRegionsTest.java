@@ -81,11 +81,11 @@ class MapInTwoRegionsTest {
     }
 
     @Test
-    void aRebootAfterTheSecondRegionIsLostNeedsAnOverrideThatLosesNothing() {
+    void aRestartAfterTheSecondRegionIsLostNeedsAnOverrideThatLosesNothing() {
         operator.amend(ISSUE);
         world.nodesIn("west").forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(15));
-        world.node("east-1").losePower();
+        world.node("east-1").crash();
         world.node("east-1").restart();
         world.run(Duration.ofSeconds(10));
         assertThat(operator.health().problems())

@@ -226,7 +226,7 @@ class OverriddenPastTest {
         region = "east";
         Traffic traffic = new Traffic(world);
         world.node("east-2").crash();
-        world.node("east-1").losePower();
+        world.node("east-1").crash();
         world.node("east-1").restart();
         world.run(A_WHILE);
         for (int each : world.kernelIds()) {
