@@ -74,7 +74,7 @@ The last two show that a hole as deep as those could escape that many walks.
 
 ## What was run
 
-The aim was 100,000 fresh random runs, and these are all that were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default, and none after their removal.
+The aim was 100,000 fresh random runs, and 44,324 were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default. After their removal, each of the first two storms passed 5,000 more.
 
 | Kind | Runs |
 |---|---|
