@@ -5,7 +5,6 @@ import dev.vatline.base.Rows;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
@@ -48,9 +47,6 @@ public interface Replica {
             return false;
         }
 
-        /** Asks the keepers for a permit, or for {@link Permit#NONE}. If they answer, {@code then} gets the one that stands, as of some time after this call. */
-        default void askKeepers(Permit wanted, Consumer<Permit> then) {}
-
         /** Whether any node of a member's region has just been heard. It is only a hint. */
         default boolean isRegionHeard(int member) {
             return true;
@@ -92,11 +88,6 @@ public interface Replica {
             @Override
             public boolean isPaused(int member) {
                 return transport.isPaused(member);
-            }
-
-            @Override
-            public void askKeepers(Permit wanted, Consumer<Permit> then) {
-                transport.askKeepers(wanted, then);
             }
 
             @Override

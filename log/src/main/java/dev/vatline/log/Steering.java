@@ -25,7 +25,7 @@ final class Steering {
     /** A member that has been silent for this long is absent. */
     private static final int ABSENCE_TICKS = 30;
 
-    /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss may need an operator. */
+    /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss needs an operator. */
     private static final int PAUSE_TICKS = 150;
 
     /** Before a voter is absent, the others are given something to sync. */
@@ -100,8 +100,7 @@ final class Steering {
         if (desired.isRetiring() || isDiskStalled()) {
             handOver(possibleLeaders().min(FITTEST_FIRST));
         } else if (absentee.isPresent()) {
-            int member = absentee.get().member();
-            change(desired.mayKeepReserve() ? () -> leader.demote(member) : () -> leader.remove(member));
+            change(() -> leader.remove(absentee.get().member()));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
             boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);

@@ -1,7 +1,5 @@
 package dev.vatline.log.raft;
 
-import java.util.function.Consumer;
-
 /** The way to a group's other replicas. */
 public interface Peers {
     void send(int member, Message message);
@@ -13,9 +11,6 @@ public interface Peers {
     default boolean isPaused(int member) {
         return false;
     }
-
-    /** Asks the keepers for a permit, or for {@link Permit#NONE}. If they answer, {@code then} gets the one that stands, as of some time after this call. */
-    default void askKeepers(Permit wanted, Consumer<Permit> then) {}
 
     /** Whether any node of a member's region has just been heard. */
     default boolean isRegionHeard(int member) {

@@ -3,7 +3,6 @@ package dev.vatline.log.rejoin;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.Answer;
-import dev.vatline.log.raft.Permit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,9 +22,6 @@ final class Answers {
 
     private final NavigableMap<Integer, Answer> byMember = new TreeMap<>();
 
-    /** The keepers' latest, once they have answered. */
-    private @Nullable Permit permit;
-
     Answers(int self, Answer own, @Nullable LogPosition held) {
         this.self = self;
         this.held = held;
@@ -41,16 +37,6 @@ final class Answers {
     @Nullable
     Answer of(int member) {
         return byMember.get(member);
-    }
-
-    void put(Permit latest) {
-        permit = permit == null ? latest : permit.orLater(latest);
-    }
-
-    /** Whether a reserve is involved, and the keepers have yet to say whether it may have voted. */
-    boolean awaitKeepers() {
-        return permit == null
-                && (best().members().reserve() != null || best().settled().reserve() != null);
     }
 
     boolean has(int member) {
@@ -88,50 +74,7 @@ final class Answers {
     /** The voters that the best log had before its last change, unless that change is known to have committed. */
     List<Integer> formerVoters() {
         Answer best = best();
-        return committed().index() < best.members().index()
-                ? withReserve(best.settled().voters(), best.settled())
-                : List.of();
-    }
-
-    /** Adds the reserve of some members, unless the keepers have said that nobody was allowed its vote. */
-    List<Integer> withReserve(List<Integer> some, Members members) {
-        Members.Reserve reserve = members.reserve();
-        return reserve == null || (permit != null && permit.since() < reserve.since())
-                ? some
-                : Stream.concat(some.stream(), Stream.of(reserve.member()))
-                        .distinct()
-                        .toList();
-    }
-
-    /** Whether a reserve is absent, and another than the asker may have its permit. */
-    boolean mayHaveLostReserve(Members members) {
-        Members.Reserve reserve = members.reserve();
-        return reserve != null && !has(reserve.member()) && (permit == null || !permit.allows(reserve.permitFor(self)));
-    }
-
-    /**
-     * Whether the asker is the reserve, and one voter speaks for the other too. That other can commit nothing without this one, or
-     * else a permit. With no learner, it can give nobody a vote either.
-     */
-    boolean showIdleReserve() {
-        Members members = best().members();
-        Members.Reserve reserve = members.reserve();
-        Permit latest = permit;
-        if (reserve == null
-                || latest == null
-                || reserve.member() != self
-                || !members.learners().isEmpty()
-                || all().anyMatch(Answer::isImpaired)) {
-            return false;
-        }
-        return members.voters().stream().anyMatch(voter -> {
-            Answer answer = of(voter);
-            return answer != null
-                    && !answer.isAtGate()
-                    && answer.members().equals(members)
-                    && answer.settled().equals(members)
-                    && latest.allows(reserve.permitFor(voter));
-        });
+        return committed().index() < best.members().index() ? best.settledVoters() : List.of();
     }
 
     /**
@@ -140,11 +83,10 @@ final class Answers {
      */
     Optional<Answer> leader() {
         return all().filter(Answer::isLeader)
-                .filter(leader -> !couldDecideAlone(
-                        leader.members(), withReserve(leader.settled().voters(), leader.settled()), member -> {
-                            Answer answer = of(member);
-                            return answer == null || answer.isAtGate() || answer.term() > leader.term();
-                        }))
+                .filter(leader -> !couldDecideAlone(leader.members(), leader.settledVoters(), member -> {
+                    Answer answer = of(member);
+                    return answer == null || answer.isAtGate() || answer.term() > leader.term();
+                }))
                 .findFirst();
     }
 
@@ -186,12 +128,11 @@ final class Answers {
 
     /**
      * Whether some members could have made a majority that the others know nothing of: under these members, the former
-     * voters, or a change that only they saw. With two voters, one may have gone on with a learner or the reserve.
+     * voters, or a change that only they saw. With two voters, one may have promoted a learner and gone on with it.
      */
-    private boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
+    private static boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
         int voters = members.voters().size();
-        return count(voters == 2 ? withReserve(members.all(), members) : members.voters(), some)
-                        >= fewestToDecide(voters)
+        return count(voters == 2 ? members.all() : members.voters(), some) >= fewestToDecide(voters)
                 || (formerVoters.size() > 1 && count(formerVoters, some) >= fewestToDecide(formerVoters.size()));
     }
 

@@ -20,7 +20,6 @@ public final class DesiredMembers {
     private boolean hasBegun;
     private boolean majorityMayFound;
     private boolean mayCommitInOneRegion;
-    private boolean mayKeepReserve;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -143,15 +142,6 @@ public final class DesiredMembers {
      */
     public void setMajorityMayFound(boolean may) {
         majorityMayFound = may;
-    }
-
-    public boolean mayKeepReserve() {
-        return mayKeepReserve;
-    }
-
-    /** States whether an absent voter should become the reserve. That is of use only if the keepers can outlive two of the members. */
-    public void setMayKeepReserve(boolean may) {
-        mayKeepReserve = may;
     }
 
     public int preferredLeader() {

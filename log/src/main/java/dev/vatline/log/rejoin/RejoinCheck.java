@@ -6,7 +6,6 @@ import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import java.util.List;
 import java.util.NavigableSet;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RejoinCheck {
     private static final int STRANGERS = 16;
-    private static final int ROUNDS_PER_QUESTION = 3;
 
     private final int self;
     private final Answer own;
@@ -33,7 +31,6 @@ public final class RejoinCheck {
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private long mapVersion;
-    private int rounds;
     private boolean mayFound = true;
     private boolean majorityMayFound;
 
@@ -66,10 +63,6 @@ public final class RejoinCheck {
         asked.remove(self);
 
         asked.forEach(member -> peers.send(member, new Ask(own.nonce())));
-        // The keepers answer with a commit, and most gates open in their first round.
-        if (rounds++ % ROUNDS_PER_QUESTION == 1 && answers.awaitKeepers()) {
-            peers.askKeepers(Permit.NONE, answers::put);
-        }
     }
 
     public void receive(int member, Message message) {
@@ -98,9 +91,7 @@ public final class RejoinCheck {
     public List<Integer> awaited() {
         boolean canFound =
                 majorityMayFound && answers.showNoEntries() && own.members().isMajority(answers::has);
-        return canFound
-                        || answers.showIdleReserve()
-                        || answers.leader().filter(this::showsNoVote).isPresent()
+        return canFound || answers.leader().filter(this::showsNoVote).isPresent()
                 ? List.of()
                 : required().stream().filter(member -> !answers.has(member)).toList();
     }
@@ -114,10 +105,6 @@ public final class RejoinCheck {
         return answers.ofOthers().findAny().isPresent();
     }
 
-    public Doubt doubt() {
-        return answers.awaitKeepers() ? Doubt.KEEPERS_SILENT : Doubt.OLD_DISK;
-    }
-
     /** Why it is not open, for an operator. */
     public String problem() {
         String risk = " Overriding the gate resumes service, and loses any commits that ";
@@ -125,7 +112,6 @@ public final class RejoinCheck {
             String doubt = own.last().term() == 0
                     ? "it has no data, and cannot know that its group is new"
                     : "it has restarted, and cannot know that its disk is current";
-
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
         if (!mayFound && !mayHaveLostCommits()) {
@@ -163,7 +149,7 @@ public final class RejoinCheck {
         Members members = leader.members();
         boolean hasCommitted = leader.committed().term() == leader.term();
         return !(hasCommitted ? members.voters() : members.all()).contains(self)
-                && !leader.settled().voters().contains(self);
+                && !leader.settledVoters().contains(self);
     }
 
     /**
@@ -194,13 +180,12 @@ public final class RejoinCheck {
     }
 
     /**
-     * All who may vote, by the best log: its voters, its former voters, its reserve, and its learners, since one may have been promoted
+     * All who may vote, by the best log: its voters, its former voters, and its learners, since one may have been promoted
      * and elected unheard. A lone voter takes part in every decision, and its change has committed once it is on its disk.
      */
     private NavigableSet<Integer> involved() {
         Members members = answers.best().members();
-        NavigableSet<Integer> involved = new TreeSet<>(
-                members.voters().size() == 1 ? members.voters() : answers.withReserve(members.all(), members));
+        NavigableSet<Integer> involved = new TreeSet<>(members.voters().size() == 1 ? members.voters() : members.all());
         if (!(isLone() && members.equals(own.members()))) {
             involved.addAll(answers.formerVoters());
         }

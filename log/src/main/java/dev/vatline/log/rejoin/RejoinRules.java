@@ -12,22 +12,14 @@ public final class RejoinRules implements ElectionRules {
     private final Persistence disk;
     private final VoteFloor floor;
     private final RollCall rollCall;
-    private final ReserveCall reserve;
     private final DesiredMembers desired;
     private final FirstElection firstElection = new FirstElection();
 
-    public RejoinRules(
-            int self,
-            Persistence disk,
-            VoteFloor floor,
-            RollCall rollCall,
-            ReserveCall reserve,
-            DesiredMembers desired) {
+    public RejoinRules(int self, Persistence disk, VoteFloor floor, RollCall rollCall, DesiredMembers desired) {
         this.self = self;
         this.disk = disk;
         this.floor = floor;
         this.rollCall = rollCall;
-        this.reserve = reserve;
         this.desired = desired;
     }
 
@@ -50,11 +42,6 @@ public final class RejoinRules implements ElectionRules {
     @Override
     public boolean mayWin(boolean isPoll) {
         return (isPoll && disk.pledge().term() > 0) || absentFounders().isEmpty();
-    }
-
-    @Override
-    public boolean mayCallReserve() {
-        return reserve.isPermitted(disk.log().members());
     }
 
     @Override

@@ -86,7 +86,7 @@ public final class RollCall {
      */
     public boolean needsOverride(Members members) {
         Answers answers = finished;
-        if (answers == null || areMajority(absent(members), members) || answers.showNoEntries()) {
+        if (answers == null || canGoOnAlone(absent(members), members) || answers.showNoEntries()) {
             return false;
         }
         return members.voters().contains(self)
@@ -101,10 +101,7 @@ public final class RollCall {
      */
     public List<Integer> survivors(Members members) {
         Answers answers = finished;
-        if (answers == null
-                || !hasBestLog(answers)
-                || !needsOverride(members)
-                || canGoOnAlone(absent(members), members)) {
+        if (answers == null || !hasBestLog(answers) || !needsOverride(members)) {
             return List.of();
         }
         TreeSet<Integer> survivors = new TreeSet<>(List.of(self));
@@ -118,22 +115,8 @@ public final class RollCall {
         return List.copyOf(survivors);
     }
 
-    /** Whether this is one of two voters, the other is absent, and the reserve could vote for it. */
-    boolean needsReserve(Members members) {
-        if (asking == null || members.reserve() == null || !members.voters().contains(self)) {
-            return false;
-        }
-        Answer reserve = asking.answers().of(members.reserve().member());
-        return reserve != null && !reserve.isAtGate() && !absent(members).isEmpty() && hasBestLog(asking.answers());
-    }
-
-    /** Whether some voters may be serving where they are, perhaps with the reserve. Those of one region usually cannot, if others are elsewhere. */
+    /** Whether some voters may be serving where they are. Those of one region usually cannot, if others are elsewhere. */
     public boolean canGoOnAlone(List<Integer> some, Members members) {
-        return (finished != null && !some.isEmpty() && finished.mayHaveLostReserve(members))
-                || areMajority(some, members);
-    }
-
-    private boolean areMajority(List<Integer> some, Members members) {
         return members.isMajority(some::contains)
                 && (desired.mayCommitInOneRegion()
                         || desired.spanRegions(some)

@@ -3,22 +3,18 @@ package dev.vatline.node.map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Leadership;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.peer.Progress;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the keepers remember of each kernel, in their group's rows: that it has begun, so that it is never founded again, and
- * the last commit that its leader reported, so that it is not served from disks that have gone back in time. They also keep its latest
- * {@link Permit}.
+ * the last commit that its leader reported, so that it is not served from disks that have gone back in time.
  */
 final class KernelRecords {
     private static final byte[] BEGUN_ROW = {3};
     private static final byte PROGRESS_ROWS = 4;
-    private static final byte PERMIT_ROWS = 24;
 
     private final Leadership leadership;
     private final boolean isNew;
@@ -86,24 +82,6 @@ final class KernelRecords {
     Progress progress(int kernel) {
         byte[] row = leadership.rows().get(rowOf(kernel));
         return row == null ? null : Decoder.whole(row, Progress::read);
-    }
-
-    void permit(int kernel, Permit wanted, Consumer<Permit> then) {
-        byte[] key = new Encoder().tag(PERMIT_ROWS).number(kernel).finish();
-        byte[] row = leadership.rows().get(key);
-        Permit saved = row == null ? Permit.NONE : Decoder.whole(row, in -> new Permit(in.number(), in.count()));
-        Permit latest = saved.orLater(wanted);
-        if (!latest.equals(saved)) {
-            leadership
-                    .rows()
-                    .put(
-                            key,
-                            new Encoder()
-                                    .number(latest.since())
-                                    .number(latest.holder())
-                                    .finish());
-        }
-        leadership.confirm(() -> then.accept(latest));
     }
 
     private static byte[] rowOf(int kernel) {

@@ -2,7 +2,6 @@ package dev.vatline.node.map;
 
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.audit.KeeperEntries;
@@ -151,11 +150,6 @@ public final class MapLeader {
         }
         boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
         return new PeerMessage.Counted(self.charter().version(), term, isProven, hasAllKeepers, records.begun(), held);
-    }
-
-    /** Gives a permit unless its reserve has one, and says which stands once that has committed. */
-    public void permit(int kernel, Permit wanted, Consumer<Permit> then) {
-        records.permit(kernel, wanted, then);
     }
 
     /** Lists vats that a kernel has given to another. */

@@ -1,34 +1,16 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.log.Replica;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.charter.Charter;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 
 /** Carries one replica's packets to the others of its group. */
 public final class LogTransport implements Replica.Transport {
-    private static final int MOST_QUESTIONS = 32;
-
     private final int group;
     private final Channels channels;
     private final ControlPath control;
     private final LogCopies copies;
-    private final Routes routes;
-    private final RandomGenerator random;
-    private final SequencedMap<Long, Consumer<Permit>> questions = new LinkedHashMap<>();
 
-    LogTransport(
-            int group,
-            Channels channels,
-            ControlPath control,
-            LogCopies copies,
-            Routes routes,
-            RandomGenerator random) {
-        this.routes = routes;
-        this.random = random;
+    LogTransport(int group, Channels channels, ControlPath control, LogCopies copies) {
         this.copies = copies;
         this.group = group;
         this.channels = channels;
@@ -72,23 +54,6 @@ public final class LogTransport implements Replica.Transport {
     @Override
     public boolean isRegionHeard(int member) {
         return channels.regionOf(member).isHeard(channels.loop.steadyMillis());
-    }
-
-    @Override
-    public void askKeepers(Permit wanted, Consumer<Permit> then) {
-        long id = random.nextLong();
-        questions.put(id, then);
-        if (questions.size() > MOST_QUESTIONS) {
-            questions.pollFirstEntry();
-        }
-        routes.send(Charter.KEEPERS, new PeerMessage.AskPermit(Charter.KEEPERS, group, id, wanted), true);
-    }
-
-    public void answered(PeerMessage.LatestPermit answer) {
-        Consumer<Permit> asker = questions.remove(answer.id());
-        if (asker != null) {
-            asker.accept(answer.permit());
-        }
     }
 
     public void tellResigned(int member, long term) {

@@ -3,7 +3,6 @@ package dev.vatline.node.peer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.charter.Difference;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
@@ -177,11 +176,6 @@ public sealed interface PeerMessage {
 
     /** Kernel {@code from} asks the keepers for an abandoned kernel's testament. */
     record AskTestament(int group, int from, int lost) implements OfTestaments {}
-
-    /** A kernel's replica asks the keepers for a permit, or only which one stands. */
-    record AskPermit(int group, int kernel, long id, Permit wanted) implements ForGroup, Occasional {}
-
-    record LatestPermit(int group, long id, Permit permit) implements ForGroup, Occasional {}
 
     /**
      * One packet between a group's replicas.

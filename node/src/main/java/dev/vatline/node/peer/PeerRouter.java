@@ -93,8 +93,7 @@ public final class PeerRouter implements Channels.Events {
     }
 
     public LogTransport transportFor(int group, ControlPath control) {
-        return new LogTransport(
-                group, channels, control, new LogCopies(group, channels, copies, random), routes, random);
+        return new LogTransport(group, channels, control, new LogCopies(group, channels, copies, random));
     }
 
     public Releases releases() {

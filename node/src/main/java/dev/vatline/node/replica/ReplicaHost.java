@@ -168,14 +168,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(
-            long mapVersion, Seat seat, Seat keepers, List<String> regions, Set<Integer> removed, boolean mayFound) {
+    void follow(long mapVersion, Seat seat, List<String> regions, Set<Integer> removed, boolean mayFound) {
         replica.wishes().setMapVersion(mapVersion);
         replica.wishes().setMembers(seat.replicas());
         replica.wishes().setRegions(regions);
         replica.wishes().setLeaving(seat.leaving());
         replica.wishes().setRemoved(removed);
-        replica.wishes().setMayKeepReserve(!seat.replicas().containsAll(keepers.replicas()));
         replica.wishes().setPreferredLeader(seat.replicas().getFirst());
         isMapRecent = mayFound;
         forbidSecondFounding();
@@ -227,15 +225,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Notice notice -> ahead.take(notice);
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
             case PeerMessage.OfTestaments word -> ahead.take(sender, word);
-            case PeerMessage.AskPermit ask -> {
-                if (mapLeader != null) {
-                    mapLeader.permit(
-                            ask.kernel(),
-                            ask.wanted(),
-                            permit -> sender.reply(new PeerMessage.LatestPermit(ask.kernel(), ask.id(), permit)));
-                }
-            }
-            case PeerMessage.LatestPermit answer -> transport.answered(answer);
             case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -349,7 +338,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
-                status.doubt(),
                 status.awaited(),
                 status.followers().stream()
                         .filter(follower -> !follower.isCaughtUp())

@@ -3,7 +3,6 @@ package dev.vatline.simulator.log;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.simulator.machine.Timeline;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +14,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,8 +48,6 @@ final class Group {
     long packets;
     long largestPacket;
     int leaderships;
-    boolean keepsReserve;
-    private Permit permit = Permit.NONE;
     private final Map<List<Integer>, Long> linkFreeNanos = new HashMap<>();
 
     Group(long seed, int founderCount, int machineCount, LogTuning tuning) {
@@ -126,16 +122,6 @@ final class Group {
             timeline.at(
                     dueNanos + random.nextLong(2_000_000_000), () -> machine(to).deliver(from, packet));
         }
-    }
-
-    /** A question to the keepers, and its answer, may each be late. */
-    void askKeepers(Permit asked, Consumer<Permit> then) {
-        long mostNanos = random.nextInt(4) == 0 ? 5_000_000_000L : 50_000_000;
-        timeline.after(random.nextLong(mostNanos), () -> {
-            permit = permit.orLater(asked);
-            Permit latest = permit;
-            timeline.after(random.nextLong(mostNanos), () -> then.accept(latest));
-        });
     }
 
     void run(long millis) {
