@@ -592,4 +592,4 @@ It did not read the changes to `FloodTest`, the punctual random runs or `bench f
 | `RemovedNodeTest` and `RevocationTest` | They demand less than the wishes that they replace, but enough: the removed node gains nothing, and the revoked token gets no session. It can still read `status` on the cut-off node. |
 | Restarts that became reboots | They assert what they did. None put a machine back [with its memory](promise-check.md), which the full gate had covered for a stopped node. |
 
-`RollingUpgradeIT` turns the balancer off. On crowded cores it once found no log where it expected a kernel. That the kernel had moved is inferred: the folders were not kept, and it did not happen again.
+`RollingUpgradeIT` turns the balancer off. Within the whole suite on crowded cores, it twice found no log where it expected a kernel. That the kernel had moved is inferred: those folders were not kept, and four runs by itself passed.
