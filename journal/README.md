@@ -150,5 +150,5 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
 | [600 processes on one machine](one-machine.md) | CPU and not memory is the limit: 600 compilers, all-to-all handshakes, and what did not help |
 | [The first release's figures](first-release-figures.md) | Every figure at e54712f, with its method |
-| [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156 |
+| [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156, and earlier series against the second and third releases |
 | [Scale](scale.md) | From 9 processes to 600 real machines |

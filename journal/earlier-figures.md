@@ -101,3 +101,22 @@ Three runs each, in turn, with nothing else on a 32-core AMD EPYC machine. Commi
 | | Packets a call | 4.3, 3.7, 3.8 | 4.6, 4.5, 4.3 |
 
 The medians of `calls` are 15% and 18% lower, though both lie within the release's range. The later fixes, up to d7d51828, gave 177, 153 and 139 in `calls`, against 173, 194 and 142 without them.
+
+## Against the third release, before the work on speed
+
+Three runs each, in turn, on a 32-core AMD EPYC virtual machine. The third release's vats ran unchecked from the class path, and this one's are deployed.
+The host was often busy: \* marks the runs of the first command that it slowed, and it slowed most runs with 30 nodes.
+
+| `./vatline bench chain --load peak` | Figure | 2836c65f | 75a445be |
+|---|---|---|---|
+| `--nodes 15 --scale 20 --vats-per-node 1000` | p99, ms (aim 540) | **4,901**\*, **2,044**\*, **686** | **2,300**\*, **708**, **1,372** |
+| | µs a call, in the other runs (aim 60) | **136** | **131, 132** |
+
+| | Figure | 2836c65f | c9c3813b |
+|---|---|---|---|
+| `--nodes 30 --shape near` | p99, ms (aim 130) | **456, 195, 250** | **256, 167, 216** |
+| | Cores a node | 0.55, 0.54, 0.53 | 0.54, 0.54, 0.55 |
+| `--spread` | p99, ms (aim 540) | 512, 524, 512 | **586, 576, 561** |
+| `--spread --shape near` | p99, ms | 119, 819, 114 | 927, 933, 992 |
+
+The runs with 15 and 30 nodes had `--node-option=-XX:ActiveProcessorCount=2`, and those with 15 had heaps of 3 GiB. They warmed up for 40 and 30 s, and the others for 20.
