@@ -115,14 +115,15 @@ class PaymentHubTest {
     @Test
     void aScreenedPaymentWaitsForAWorkerAndIsRefundedIfItIsBlocked() {
         world.createService("screening", ServicePolicy.DEFAULT);
-        
+
         hub = client.create(
                 "screened",
                 Hub.class,
                 Blueprint.of(PaymentHub.class, "secret", "screening").fromProgram("payments"));
         hub.deposit(ANN, Money.parse("EUR 10"));
         assertThat(client.await(pay(9)).status()).as("beyond its reach").isEqualTo(Hub.Status.PENDING);
-world.deploy("payments", CLASSES, List.of("screening")); Promise<Hub.Payment> first = pay(0);
+        world.deploy("payments", CLASSES, List.of("screening"));
+        Promise<Hub.Payment> first = pay(0);
         assertThatThrownBy(() -> client.await(hub.approve("p0"))).hasMessageContaining("no payment p0 is pending");
 
         Set<String> blocked = new HashSet<>();
