@@ -593,3 +593,20 @@ It did not read the changes to `FloodTest`, the punctual random runs or `bench f
 | Restarts that became reboots | They assert what they did. None put a machine back [with its memory](promise-check.md), which the full gate had covered for a stopped node. |
 
 `RollingUpgradeIT` turns the balancer off. Within the whole suite on crowded cores, it twice found no log where it expected a kernel. That the kernel had moved is inferred: those folders were not kept, and four runs by itself passed.
+
+## A third reading
+
+Another model that made none of them read what the second reading left out, and the later changes up to 6ace46f2.
+
+| Change | Verdict |
+|---|---|
+| `RollingUpgradeIT` without the balancer (d8f59a3a) | The same assertions, and its cause is plausible. In the old form, a node was slowed to 30%. An idle kernel stayed on it for 100 s, but a busy one moved away, and reading its old folder then gave the very same error. That run itself failed earlier, since no peer had logged version 5. The test no longer meets such a move by chance. |
+| `FloodTest` (06a60227) | As strict about the cut and the cap, with the same 3,000 requests. A paced flood through the directory is no longer tried. |
+| Punctual random runs (d751cab0) | They always had one replica, and their bounds are the same. But they stub out the confirmation of the time, so they are **blind to that new wait**. |
+| `bench fault uplink` and `pair` (9fd87bab) | As strict. A direct answer across the cut still fails the run. |
+| `CloseTest` (76966b3d) and `LongStepsTest` (4d777ae6) | Stricter. A case of each was expected to fail, and must now pass with the same body. |
+| Keyed POSTs that return once saved (a8a43186) | It replaces no test, and adds three. None of them has a fault after the 202, or reads a key with another holder's token. |
+| Previews of references (25f10347) | Stricter. One case went with its feature, and an expected failure became five ordinary tests. |
+| Random runs with a lone node or a second failure (456f4ce5) | **Weaker about going on**, since the operator may now override, and a lone node's clock is spared. Both match stated limits, and the oracle is unchanged. |
+| Permits and notes in memory (07de1529, fbb5ec8f) | The log's tests and `SecondFailureTest` are as they were before 8ccbd4ca. |
+| `MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` | Back to the form of 2836c65f, which is **weaker than its name**. There its backlog is one entry, and 3 of its 11 planned crashes happen. The form that was undone had 12,000 entries, and 5 crashes. |

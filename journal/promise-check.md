@@ -1,5 +1,29 @@
 # The promises, checked under faults
 
+## For release 0.4.0, after the last fixes
+
+A model that wrote none of the product ran these on a clean clone of 6ace46f2, with seeds 144046 and 144047 and 16 crowded cores, so speed was not judged.
+Its 12 records, of 150,087 requests, 283,548 deliveries and 87 faults and changes, showed no loss, repeat, reordering or false answer. Each had about a minute of faults, so a rare failure would be missed.
+
+Eleven passed: four upgrades from the three releases, three storms, an early release, changes of members among blackouts, and backups and `abandon` among moves.
+So did the three tutorials, the demo, the 94 JUnit cases of known bugs, 120 simulated runs, the ways to await a call, and 180,085 calls on tables against a model. The known bugs' scripts were not run.
+
+**One record failed.** On nine nodes, an outage and then a loss left three kernels waiting for an `override`, and a move gave up meanwhile. The override lost nothing.
+That is a known issue. The scenario had passed at 4c1b9916 by permits, which have since been taken out.
+
+| Audit's setting | Commit | Seed | Verdict |
+|---|---|---|---|
+| `rotation` | 6ace46f2 | 208096 | Passed, with 77,840 sends and 4 faults |
+| `clocks` | 6ace46f2 | 228202 | Passed, with 72,965 sends and 4 faults |
+| `zones` | 6ace46f2 | 210502 | Passed, with 31,489 sends and 3 faults |
+| `rolling` | 6ace46f2 | 215143 | None. The time ran out after the version was raised, and before the record was judged |
+| `moves` | d8f59a3a | 229470 | **Failed**: two waits outlasted the audit's 90 s. Its 35,377 sends under 8 faults arrived exactly once, and no other promise was violated |
+| `rolling`, `backup`, `rotation` | d8f59a3a | 203735, 227539, 211270 | None. The time for them ran out |
+
+The two waits were for notes that came late, since the final receipts lack none. Three audits and several builds shared the cores, and nodes logged stalls for 38% to 55% of the time.
+A killed region took 36 s to lead a kernel again, and 15 s of that came after its nodes had connected. The first rings, of 24 hops each, spanned both regions' outages and took about 100 s.
+That they were the two is inferred from the logs, since the violation names no trial. The setting was not run again.
+
 ## For release 0.4.0, after the work on speed
 
 A model that wrote none of the product's changes ran these on clean clones, with fresh seeds and four crowded cores, so speed was not judged.
