@@ -83,6 +83,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
+| [Quotas](quotas.md) | How much a vat may save, and which versions of a program stay |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 | [Tools that tell the truth](tools-that-tell-the-truth.md) | Figures in the console and `status` that looked complete, and knowing that a trace still waits |
 | [Work that is in the history only](unfinished-work.md) | A tidying of the benchmarks that is not in the product |

@@ -4,7 +4,6 @@ Found by: a model that read the code.
 
 | What | Why it stays | Test, expected to fail |
 |---|---|---|
-| One vat can fill the disk, and no version of a program is deleted. | Any cure refuses a write that works today, or deletes a version that `rollback --to` promises. A refused step is parked, which stops its vat, and the kernel cannot know which vat matters. That needs a quota that an operator sets. | `UnboundedStorageTest` |
 | A failed result keeps its place until its holder looks. | The place is how the undone call is found, to be dropped after a look or listed for a retry without one. Retiring it sooner gives up the retry. It lasts only while a program holds the result, so tables still follow what programs hold. | `OpenBugsTest.aFailedResult*` |
 | Promises that wait for each other through steps wait for ever. | A step may use its resolver or pass it on, and any holder of a resolver may decide it. The kernel cannot tell such a deadlock from a long wait. A timeout or an operator ends it. | `OpenBugsTest.promisesThatWait*` |
 | A chain's later calls travel with every hop. | That is what makes a chain cost one trip. Leaving large arguments behind adds a delay for each few hops. A convoy has 64 messages, so each is moved at most about that often. | `OpenBugsTest.aChainMoves*` |
@@ -23,6 +22,6 @@ Each trial ran on bare kernels 40 ms apart, and none was kept.
 The other two were not built.
 
 - **Steps that wait for each other.** A search within one vat would pass the test, and miss every knot between two. A sound one must know that no other holder has the resolver, so it needs a consistent cut, as the search for cycles of objects has. `why` names such a `DEADLOCK`, and `break` ends it.
-- **A full disk.** To hold back the largest vat in time, a leader would need each replica's free space, less what its log and compactions will take, and those are shared with other kernels. The vat must still be able to delete. That is a quota, and needs an operator's number.
+- **A full disk** has since been mended by [quotas](quotas.md).
 
 The test of new objects was at first wrong. Its hard cap was only twice its soft limit, where the slowest pace begins, so even a single object was cut. It now has a lower soft limit, a tighter bound, and that single object as its control.

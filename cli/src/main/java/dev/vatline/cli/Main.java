@@ -1,5 +1,9 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.programs.VersionsCommand;
+
+import dev.vatline.cli.admin.QuotaCommand;
+
 import dev.vatline.cli.admin.AbandonCommand;
 import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
@@ -65,6 +69,7 @@ public final class Main {
             DeployCommand.class,
             UpgradeCommand.class,
             RollbackCommand.class,
+            VersionsCommand.class,
             ProgramsCommand.class,
             TypeScriptCommand.class,
             VatsCommand.class,
@@ -87,6 +92,7 @@ public final class Main {
             RetireCommand.class,
             PlacementCommand.class,
             ClusterVersionCommand.class,
+            QuotaCommand.class,
             OverrideCommand.class,
             AbandonCommand.class,
             TokenCommand.class,

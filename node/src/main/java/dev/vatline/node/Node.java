@@ -90,6 +90,7 @@ public final class Node implements Acceptor {
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
         time = new ClusterTime(firstLoop);
+        self.setDisk(machine.storage().disk());
         self.setClock(() -> time.nowMillis(firstLoop));
         var incarnations = new Incarnations(
                 self, firstLoop.wallMillis(), machine.seed(), new RestoreMarks(firstLoop, machine.storage()));

@@ -44,6 +44,11 @@ public interface Topology {
         return 0;
     }
 
+    /** How much a vat may have saved, if this node leads it. */
+    default long quotaBytes(String vat) {
+        return Long.MAX_VALUE;
+    }
+
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {
         record Fixed(int shards, List<String> regions) implements Topology {}

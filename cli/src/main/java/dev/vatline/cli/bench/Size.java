@@ -8,7 +8,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a number of bytes, such as {@code 512m}, {@code 1.5G} or {@code 10GiB}. Units are powers of 1,024. */
-final class Size implements ITypeConverter<Long> {
+public final class Size implements ITypeConverter<Long> {
     private static final Pattern FORM = Pattern.compile("([0-9]{1,15}(?:\\.[0-9]{1,6})?) *(?:([kmgt])i?)?b?");
     private static final BigDecimal LARGEST = BigDecimal.valueOf(1L << 50);
 

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import java.util.Objects;
+
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
@@ -44,6 +46,11 @@ public final class SavedSizes {
     /** What a vat has saved, given its stored row. */
     public Totals describe(long vat, Decoder row) {
         return totals(counters.latest(vat, row));
+    }
+
+    /** Objects and steps count once their batch is sealed, and rows at once. */
+    public Totals of(long vat) {
+        return totals(Objects.requireNonNullElseGet(counters.peek(vat), Counts::new));
     }
 
     /** What each vat has saved, by the counters in a small kernel's sealed rows. */

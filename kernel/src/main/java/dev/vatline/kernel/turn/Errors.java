@@ -10,7 +10,21 @@ public final class Errors {
     private static final String ORIGIN = "kernel";
     private static final String STOPPED_NODE = "StoppedNode";
 
+    private static final String OVER_QUOTA = "OverQuota";
+
     private Errors() {}
+
+    public static Outcome.Failure overQuota(String vat, long savedBytes, long quotaBytes) {
+        return notRun(
+                OVER_QUOTA,
+                "the vat %s has saved %d bytes, and may not grow past %d: see `vatline quota`"
+                        .formatted(vat, savedBytes, quotaBytes));
+    }
+
+    /** False for another vat's failure, which this one has only passed on. */
+    public static boolean isOverQuota(Outcome.Failure failure, String vat) {
+        return failure.type().equals(OVER_QUOTA) && failure.message().startsWith("the vat " + vat + " has saved ");
+    }
 
     public static Outcome.Failure notCallable() {
         return notRun("NotCallable", "the target of the call is not an object");

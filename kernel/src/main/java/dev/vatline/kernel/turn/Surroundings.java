@@ -13,6 +13,9 @@ public interface Surroundings {
      */
     String SERVICE = "*service";
 
+    /** No quota is smaller, so none is looked up for a smaller vat. A vat is also weighed each time it has written this much. */
+    long LEAST_QUOTA_BYTES = 64 << 10;
+
     /** For programs that have no versions and no directory. */
     Surroundings NONE = new Surroundings() {};
 
@@ -77,5 +80,10 @@ public interface Surroundings {
     /** Whether the hosts open lasting sessions, so that each is in one kernel. If not, a client's first attach does. */
     default boolean hasDirectory() {
         return false;
+    }
+
+    /** How much a vat may have saved. It can change at any time. */
+    default long quotaBytes(String vat) {
+        return Long.MAX_VALUE;
     }
 }

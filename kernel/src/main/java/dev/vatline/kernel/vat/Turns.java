@@ -1,5 +1,7 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.turn.Errors;
+
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
@@ -44,6 +46,7 @@ public final class Turns {
     private final Continuations continuations;
     private final Protocol protocol;
     private final VatMeters meters;
+    private final QuotaCheck quotas;
     public final HandOuts handOuts;
     public final TimeWaits timeWaits;
 
@@ -80,6 +83,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
+        quotas = new QuotaCheck(store.savedSizes, heap, surroundings);
         idPrefix = surroundings.newSecret();
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
         handOuts = new HandOuts(store, caps, continuations, protocol);
@@ -146,6 +150,7 @@ public final class Turns {
         Actor actor = actor(vat, call, trace);
         meters.called();
         View view = new View(vat, actor, call.steps().first().value(), false, grant);
+        view.isOneWay = call.reply().equals(Reply.NONE);
         view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
         if (view.waits(turn, false)) {
@@ -168,6 +173,8 @@ public final class Turns {
         Actor actor = Actor.ofTurn(vat.id, continuation.object, trace, null);
         View view = new View(vat, actor, continuation.message, !continuation.isCall, null);
         view.stepId = id;
+        view.isOneWay = continuation.isCall;
+        view.endedStep = continuation.message;
         view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
         if (view.waits(turn, true)) {
@@ -203,6 +210,7 @@ public final class Turns {
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
+                && !Errors.isOverQuota(failure, vat.name)
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
@@ -268,6 +276,8 @@ public final class Turns {
         private long lastAwaited = Names.NONE;
         private boolean isHandingOut;
         private boolean hasReadTime;
+        private boolean isOneWay;
+        private @Nullable Value endedStep;
         private HandOuts.@Nullable Plan standIns;
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
@@ -299,7 +309,9 @@ public final class Turns {
                 return turn;
             }
             // A call that breaks a rule has a caller to tell. A step is the rest of work that has already taken effect.
-            boolean isParked = (turn.isParked() || isContinuation) && !Names.isHost(object());
+            // A full vat cannot keep a failed call for a retry, so one that has no caller to tell must wait.
+            boolean awaitsRoom = isOneWay && breach != null && Errors.isOverQuota(breach, vat.name);
+            boolean isParked = (turn.isParked() || isContinuation || awaitsRoom) && !Names.isHost(object());
             if (isParked && outcome instanceof Outcome.Failure why) {
                 observer.turnParked(this, why);
             }
@@ -316,6 +328,9 @@ public final class Turns {
             Outcome.Failure breach = standIns == null ? null : standIns.refusal();
             if (breach == null) {
                 breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
+            }
+            if (breach == null) {
+                breach = quotas.check(vat, turn.acts(), endedStep);
             }
             return breach != null
                     ? breach

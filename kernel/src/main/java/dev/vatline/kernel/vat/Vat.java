@@ -40,6 +40,9 @@ public final class Vat {
     VatMeters.@Nullable Meter meter;
     int meterPeriod;
 
+    /** What it may write before {@link QuotaCheck} weighs it again. It is not stored. */
+    long allowanceBytes;
+
     TimeWaits.@Nullable Cover timeCover;
 
     public Vat(long id, String name, String program, boolean isSession) {

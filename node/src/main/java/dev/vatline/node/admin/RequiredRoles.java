@@ -38,6 +38,7 @@ public final class RequiredRoles {
                     Amendment.Retire _,
                     Amendment.Keep _,
                     Amendment.Place _,
+                    Amendment.Limit _,
                     Amendment.Raise _ -> Role.OPERATE;
             default -> Role.ADMINISTER;
         };

@@ -1,5 +1,7 @@
 package dev.vatline.node.audit;
 
+import dev.vatline.node.charter.Quota;
+
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
@@ -81,6 +83,8 @@ public record KeeperEntries(Rows rows) {
                 List.of("token create", token.name(), token.grant().describe());
             case Amendment.Widen it ->
                 List.of("token widen", it.more().holder(), it.more().describe());
+            case Amendment.Limit(Quota(String vats, long bytes)) ->
+                List.of("quota", Labels.printable(vats), bytes == 0 ? "removed" : bytes + " bytes");
             case Amendment.Raise(int version) -> List.of("cluster-version", String.valueOf(version), "");
             case Amendment.Revoke(String name) -> List.of("token revoke", name, "");
         };

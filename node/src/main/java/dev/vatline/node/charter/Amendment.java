@@ -57,4 +57,7 @@ public sealed interface Amendment {
     record Widen(Grant more) implements Amendment {}
 
     record Revoke(String name) implements Amendment {}
+
+    /** Sets a quota, or removes it if its size is zero. */
+    record Limit(Quota quota) implements Amendment {}
 }

@@ -42,7 +42,8 @@ public record Charter(
         int restoredKernels,
         List<AuditEntry> changes,
         List<Grant> pastRights,
-        int clusterVersion) {
+        int clusterVersion,
+        List<Quota> quotas) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -57,6 +58,7 @@ public record Charter(
         tokens = List.copyOf(tokens);
         changes = List.copyOf(changes);
         pastRights = List.copyOf(pastRights);
+        quotas = List.copyOf(quotas);
     }
 
     /** One that nobody has amended. It has the oldest version, since a node with an empty folder starts from it in any cluster. */
@@ -78,7 +80,7 @@ public record Charter(
                 restoredKernels,
                 List.of(),
                 List.of(),
-                Versions.OF_RELEASE.oldest());
+                Versions.OF_RELEASE.oldest(), List.of());
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -95,13 +97,12 @@ public record Charter(
                 tokens,
                 restoredKernels,
                 latest,
-                pastRights,
-                clusterVersion);
+                pastRights, clusterVersion, quotas);
     }
 
     public Charter withClusterVersion(int other) {
         return new Charter(
-                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, changes, pastRights, other);
+                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, changes, pastRights, other, quotas);
     }
 
     public Holders holders() {
@@ -205,7 +206,8 @@ public record Charter(
         out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
         out.list(tokens, Token::write).number(restoredKernels);
         out.list(changes, AuditEntries::write);
-        return out.list(pastRights, (rights, to) -> to.bytes(rights.encode())).finish();
+        out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
+        return out.list(quotas, Quota::write).finish();
     }
 
     /** It reads that of a later cluster version too, if the format is the same, so that the last release's commands go on working. */
@@ -226,8 +228,7 @@ public record Charter(
                     in.list(Token::read),
                     in.count(),
                     in.list(AuditEntries::read),
-                    in.list(from -> Grant.decode(from.bytes())),
-                    clusterVersion);
+                    in.list(from -> Grant.decode(from.bytes())), clusterVersion, in.list(Quota::read));
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

@@ -1,5 +1,7 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.platform.disk.Disk;
+
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
@@ -35,6 +37,7 @@ public final class Self implements Topology {
     private volatile boolean isAlone;
     private volatile List<Denial> denials = List.of();
     private volatile LongSupplier clock = () -> 0;
+    private volatile LongSupplier defaultQuota = () -> Long.MAX_VALUE;
     private volatile boolean areAllKeepersUp;
     private volatile String configuredRegion = "";
     private Consumer<String> whenUnfit = _ -> {};
@@ -212,6 +215,16 @@ public final class Self implements Topology {
     @Override
     public int destinationOf(int kernel) {
         return map().destinationOf(kernel);
+    }
+
+    @Override
+    public long quotaBytes(String vat) {
+        return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(defaultQuota::getAsLong);
+    }
+
+    /** Gives it the disk that the default quota follows. */
+    public void setDisk(Disk disk) {
+        defaultQuota = () -> Quota.defaultBytes(disk.freeBytes(), disk.totalBytes());
     }
 
     public void adopt(Charter charter) {

@@ -1,5 +1,9 @@
 package dev.vatline.node.map;
 
+import dev.vatline.kernel.turn.Surroundings;
+
+import dev.vatline.node.charter.Quota;
+
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -24,6 +28,7 @@ import java.util.stream.Collectors;
 /** Checks that an amendment is safe, and makes it. */
 final class Amender {
     static final int MAX_NODES = 1 << 15;
+    private static final int MAX_QUOTAS = 1000;
 
     /** Says why an amendment would be unsafe, or makes no sense. */
     static final class Objection extends Exception {
@@ -66,6 +71,7 @@ final class Amender {
             }
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);
+            case Amendment.Limit(Quota quota) -> amender.limit(quota);
             case Amendment.Raise(int version) ->
                 amender.draft.clusterVersion = Math.max(charter.clusterVersion(), version);
             case Amendment.Retire(List<Integer> kernels, String region) -> amender.retirements.start(kernels, region);
@@ -323,5 +329,21 @@ final class Amender {
         if (!Labels.isValid(label)) {
             throw new Objection("%s must be %s".formatted(what, Labels.RULE));
         }
+    }
+
+    private void limit(Quota quota) throws Objection {
+        if (!quota.vats().matches("[^*\\p{Cc}]{1,200}\\*?|\\*")) {
+            throw new Objection("a quota is for a vat's name, or for a prefix that ends in *");
+        }
+        draft.quotas.removeIf(old -> old.vats().equals(quota.vats()));
+        if (quota.bytes() == 0) {
+            return;
+        } else if (quota.bytes() < Surroundings.LEAST_QUOTA_BYTES) {
+            throw new Objection("a quota is at least %d KiB".formatted(Surroundings.LEAST_QUOTA_BYTES >> 10));
+        } else if (draft.quotas.size() >= MAX_QUOTAS) {
+            throw new Objection("a cluster can have at most %d quotas: use prefixes".formatted(MAX_QUOTAS));
+        }
+        draft.quotas.add(quota);
+        draft.quotas.sort(Comparator.comparing(Quota::vats));
     }
 }

@@ -1,5 +1,7 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.charter.Quota;
+
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
@@ -26,6 +28,7 @@ final class CharterDraft {
 
     final List<Token> tokens;
     List<Grant> pastRights;
+    final List<Quota> quotas;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
 
@@ -40,6 +43,7 @@ final class CharterDraft {
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
         pastRights = base.pastRights();
+        quotas = new ArrayList<>(base.quotas());
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
@@ -90,6 +94,7 @@ final class CharterDraft {
                 && seats.equals(base.seats())
                 && tokens.equals(base.tokens())
                 && pastRights.equals(base.pastRights())
+                && quotas.equals(base.quotas())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
                 && clusterVersion == base.clusterVersion()
@@ -108,7 +113,6 @@ final class CharterDraft {
                 tokens,
                 base.restoredKernels(),
                 base.changes(),
-                pastRights,
-                clusterVersion);
+                pastRights, clusterVersion, quotas);
     }
 }

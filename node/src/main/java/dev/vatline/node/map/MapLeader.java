@@ -187,6 +187,7 @@ public final class MapLeader {
             case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
                 roll.isComplete(latest.map());
             case Amendment.Add _,
+                    Amendment.Limit _,
                     Amendment.Raise _,
                     Amendment.Zone _,
                     Amendment.Issue _,

@@ -90,6 +90,7 @@ final class SecondRegion {
                     Amendment.Place _,
                     Amendment.Retire _,
                     Amendment.Keep _,
+                    Amendment.Limit _,
                     Amendment.Raise _,
                     Amendment.Issue _,
                     Amendment.Widen _,

@@ -14,7 +14,7 @@ final class FirstCharterFormat {
 
     private FirstCharterFormat() {}
 
-    /** It had no cluster version, zones or past rights, and left out an empty list of changes. */
+    /** It had no cluster version, zones, past rights or quotas, and left out an empty list of changes. */
     static byte[] migrate(byte[] stored) {
         Decoder in = new Decoder(stored);
         in.tag();
@@ -33,6 +33,6 @@ final class FirstCharterFormat {
         if (in.remaining() == 0) {
             out.number(0);
         }
-        return out.number(0).finish();
+        return out.number(0).number(0).finish();
     }
 }

@@ -54,6 +54,9 @@ public interface Disk {
     /** How much more can be written to its volume. */
     long freeBytes();
 
+    /** The size of its volume. */
+    long totalBytes();
+
     /** Durably gives a file new contents. After a crash it has all of the old or all of the new. */
     default void replace(String name, byte[] bytes) {
         String draft = name + ".draft";

@@ -106,6 +106,11 @@ public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
     }
 
     @Override
+    public long totalBytes() {
+        return path.toFile().getTotalSpace();
+    }
+
+    @Override
     public String toString() {
         return path.toString();
     }

@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.values.directory.ProgramVersion;
+
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -185,6 +187,18 @@ interface Calls {
 
         /** At a kernel that runs the program, which keeps it in case the program's shard is lost. */
         Promise<Void> keepHistory(String program, Schema history);
+    }
+
+    interface OfStoredVersions {
+        /** At the program's shard, as are the next two. */
+        Promise<List<ProgramVersion>> listVersions(String program);
+
+        Promise<Void> pruneVersions(String program, int keep);
+
+        void dropEverywhere(String program, String digest);
+
+        /** Deletes this kernel's copy of a jar, unless a program still needs it. */
+        void dropJar(String digest);
     }
 
     interface OfRelisting {

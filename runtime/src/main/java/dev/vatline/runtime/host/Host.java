@@ -21,5 +21,5 @@ interface Host
                 Calls.OfShownReferences,
                 Calls.OfTickets,
                 Calls.OfReleases,
-                Calls.OfRegistry,
+                Calls.OfRegistry, Calls.OfStoredVersions,
                 Calls.OfRelisting {}

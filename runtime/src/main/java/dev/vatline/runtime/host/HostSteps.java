@@ -18,5 +18,5 @@ interface HostSteps
                 Steps.OfLoading,
                 Steps.OfSchemaHistory,
                 Steps.OfReleases,
-                Steps.OfRegistry,
+                Steps.OfRegistry, Steps.OfStoredVersions,
                 Steps.OfRelisting {}

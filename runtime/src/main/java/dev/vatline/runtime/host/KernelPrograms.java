@@ -114,6 +114,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public long quotaBytes(String vat) {
+        return topology.quotaBytes(vat);
+    }
+
+    @Override
     public boolean hasDirectory() {
         return true;
     }

@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.values.directory.ProgramVersion;
+
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -308,6 +310,24 @@ record Reception(
         require(Role.OBSERVE, "list programs");
         var parts = hosts.askEveryShard(Host::listProgramsOfShard);
         return hosts.after(parts).mergePrograms(parts);
+    }
+
+    @Override
+    public Promise<List<ProgramVersion>> versions(String program) {
+        require(Role.OBSERVE, "list programs");
+        Refusals.checkName("program", program);
+        return hosts.shardOf(program).listVersions(program);
+    }
+
+    @Override
+    public Promise<Void> prune(String program, int keep) {
+        require(Role.DEPLOY, "drop versions of programs");
+        Refusals.checkName("program", program);
+        if (keep < 1) {
+            throw new Refusal("keep at least one version");
+        }
+        var pruned = hosts.shardOf(program).pruneVersions(program, keep);
+        return audited("versions", program, "keep " + keep, pruned, HostSteps::auditEnd);
     }
 
     @Override

@@ -39,6 +39,7 @@ record Registry(
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
+        StoredVersions versions,
         Hosts hosts)
         implements Calls.OfRegistry, Steps.OfRegistry {
     /**
@@ -97,7 +98,9 @@ record Registry(
             return info(name);
         }
         List<String> digests = append(before.digests(), digest);
-        return change(name, before, digests, digests.size(), names);
+        Promise<ProgramInfo> changed = change(name, before, digests, digests.size(), names);
+        var _ = versions.pruneNow(name, StoredVersions.KEPT);
+        return changed;
     }
 
     @Override
@@ -149,7 +152,7 @@ record Registry(
         return at == null
                 ? List.of()
                 : Stream.of(at.current(), version.orElse(at.previous()))
-                        .filter(at::has)
+                        .filter(each -> versions.has(name, each))
                         .map(each -> past.jar(at.digest(each)))
                         .toList();
     }
@@ -161,6 +164,10 @@ record Registry(
         if (!before.has(target)) {
             throw new Refusals.UpgradeRefused(name + " has no "
                     + version.map(number -> "version " + number).orElse("earlier version"));
+        }
+        if (!versions.has(name, target)) {
+            throw new Refusals.UpgradeRefused(
+                    "version %d of %s has been dropped. To run it again, upgrade to its jar".formatted(target, name));
         }
         String digest = before.digest(target);
         LoadedProgram earlier = past.loaded(digest);
@@ -181,7 +188,7 @@ record Registry(
 
     @Override
     public Promise<ProgramInfo> staged(String name, List<Promise<Void>> pushes) {
-        Registration at = registration(name);
+        Registration at = versions.registration(name);
         Optional<Failure> failure = firstFailure(pushes);
         if (failure.isPresent()) {
             // A kernel lacks the new version, so none may switch to it, or run it for calls that the old cannot read.
@@ -215,7 +222,7 @@ record Registry(
     }
 
     private Registration endChange(String name) {
-        Registration at = registration(name);
+        Registration at = versions.registration(name);
         programs.put(name, at.withVersions(at.current(), at.previous(), 0, false));
         return at;
     }
@@ -230,7 +237,7 @@ record Registry(
 
     @Override
     public Promise<Void> subscribeNow(String name, int kernel) {
-        Registration at = registration(name);
+        Registration at = versions.registration(name);
         if (!at.kernels().contains(kernel)) {
             programs.put(name, at.withKernel(kernel));
         }
@@ -320,7 +327,7 @@ record Registry(
 
     @Override
     public Promise<Void> push(String name, int kernel, boolean withJars) {
-        Registration at = registration(name);
+        Registration at = versions.registration(name);
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
         Optional<Set<String>> doubtful = doubtful(name, at);
@@ -373,7 +380,7 @@ record Registry(
     }
 
     private Promise<ProgramInfo> info(String name) {
-        Registration at = registration(name);
+        Registration at = versions.registration(name);
         return Promise.of(new ProgramInfo(
                 name,
                 at.current(),
@@ -386,17 +393,9 @@ record Registry(
     }
 
     private Registration settled(String name) {
-        Registration registration = registration(name);
+        Registration registration = versions.registration(name);
         if (registration.changing()) {
             throw new Refusals.UpgradeRefused("an earlier change to " + name + " has not yet reached every kernel");
-        }
-        return registration;
-    }
-
-    private Registration registration(String name) {
-        Registration registration = programs.get(name);
-        if (registration == null) {
-            throw new Refusals.NoSuchProgram(name);
         }
         return registration;
     }

@@ -164,6 +164,10 @@ interface Steps {
         Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
     }
 
+    interface OfStoredVersions {
+        Promise<Void> pruneNow(String program, int keep);
+    }
+
     interface OfRelisting {
         Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
 

@@ -47,6 +47,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<KeyedCalls.Key, byte[]> keys = table();
     private Table<String, Set<String>> judgedJars = table();
     private Table<String, Boolean> services = table();
+    private Table<String, Set<Integer>> droppedVersions = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -77,8 +78,9 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var builder = new Builder(installed, jars, fetching, loading, hosts);
         var adopting = new Adopting(adopters, builder, hosts);
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
+        var versions = new StoredVersions(programs, droppedVersions, installed, past, hosts);
         var registry =
-                new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, hosts);
+                new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, versions, hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,
@@ -98,6 +100,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 adopting,
                 past,
                 registry,
+                versions,
                 answered);
     }
 }

@@ -111,6 +111,11 @@ final class Mount implements Disk {
     }
 
     @Override
+    public long totalBytes() {
+        return disk.totalBytes();
+    }
+
+    @Override
     public String toString() {
         return path;
     }

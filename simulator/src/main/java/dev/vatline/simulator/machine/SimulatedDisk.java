@@ -159,6 +159,10 @@ public final class SimulatedDisk {
         }
     }
 
+    long totalBytes() {
+        return capacityBytes;
+    }
+
     long freeBytes() {
         return capacityBytes == UNLIMITED ? UNLIMITED : Math.max(0, capacityBytes - usedBytes());
     }

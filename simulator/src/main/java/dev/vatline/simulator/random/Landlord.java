@@ -1,5 +1,9 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.charter.Quota;
+
+import dev.vatline.api.Table;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
@@ -26,9 +30,21 @@ import java.util.concurrent.CompletableFuture;
 final class Landlord {
     interface Tenant extends Remote {
         Promise<Void> knock();
+
+        /** Returns how many boxes it then has. */
+        Promise<Integer> hoard();
     }
 
     static final class Lodger extends Durable<Void> implements Tenant {
+        private final Table<Integer, byte[]> cellar = table();
+        private int boxes;
+
+        @Override
+        public Promise<Integer> hoard() {
+            cellar.put(boxes, new byte[BOX_BYTES]);
+            return Promise.of(++boxes);
+        }
+
         @Override
         public Promise<Void> knock() {
             return Promise.done();
@@ -37,6 +53,8 @@ final class Landlord {
 
     private static final String PREFIX = "tenant-";
     private static final int NAMES = 4;
+    private static final int BOX_BYTES = 33_000;
+    static final Quota ONE_BOX = new Quota(PREFIX + "*", 64 << 10);
     private static final int LONGEST_REST_MILLIS = 400;
 
     private final World world;
@@ -48,6 +66,7 @@ final class Landlord {
     private final Map<String, Set<Integer>> confirmed = new HashMap<>();
 
     private boolean isFinishing;
+    private int mostBoxes;
 
     Landlord(World world, Client client, long seed) {
         this.world = world;
@@ -72,6 +91,9 @@ final class Landlord {
     /** Comes after the last repair. Each vat must have a name that reaches it and ends it. */
     void check() {
         world.settle();
+        if (mostBoxes > 1) {
+            throw world.failure("a tenant had " + mostBoxes + " boxes, and its quota has room for one");
+        }
         try (Client checker = world.client("east")) {
             List<String> names = checker.await(checker.list(PREFIX, "", 100)).stream()
                     .map(Directory.Entry::name)
@@ -126,6 +148,9 @@ final class Landlord {
         if (choice == 1) {
             Tenant made =
                     client.create(name, Tenant.class, Blueprint.of(Lodger.class).onKernel(kernel));
+            for (int box = 0; box < 2; box++) {
+            var _ = client.future(made.hoard()).thenAccept(boxes -> mostBoxes = Math.max(mostBoxes, boxes));
+}
             return client.future(Promise.of(made)).thenRun(() -> confirmed.put(name, new HashSet<>(Set.of(kernel))));
         }
         confirmed.getOrDefault(name, new HashSet<>()).add(kernel);

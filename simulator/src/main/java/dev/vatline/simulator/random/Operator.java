@@ -84,6 +84,7 @@ final class Operator {
                     has(Chore.GO_ON));
         }
         if (has(Chore.GO_ON)) {
+            world.await(amend(new Amendment.Limit(Landlord.ONE_BOX)));
             landlord = new Landlord(
                     world,
                     world.clientProcess("landlord", "east", this::configure).client(),

@@ -1,5 +1,25 @@
 package dev.vatline.simulator.programs;
 
+import dev.vatline.kernel.turn.ParkedTurn;
+
+import dev.vatline.node.admin.AdminReply;
+
+import dev.vatline.node.admin.AdminRequest;
+
+import dev.vatline.node.charter.Amendment;
+
+import dev.vatline.node.charter.Quota;
+
+import dev.vatline.values.directory.ProgramVersion;
+
+import java.util.stream.IntStream;
+
+import java.util.List;
+
+import dev.vatline.api.Failure;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -20,23 +40,73 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Ways in which programs fill a disk, and that are not mended yet. */
+/** Neither a vat nor the versions of its program can fill a disk. */
 class UnboundedStorageTest {
     private static final int PIECE_BYTES = 50_000;
 
     interface Attic extends Remote {
         Promise<Void> keep(int shelf, byte[] piece);
+
+        void leave(int shelf, byte[] piece);
+
+        void clearFrom(int shelf);
+
+        void fillFrom(int shelf);
+
+        void remind(byte[] piece, int times);
+
+        Promise<Integer> count();
     }
 
-    static final class Hoarder extends Durable<Void> implements Attic {
+    interface Chores {
+        void clearFrom(int shelf);
+
+        void fillFrom(int shelf);
+
+        void leave(int shelf, byte[] piece);
+    }
+
+    static final class Hoarder extends Durable<Chores> implements Attic, Chores {
         private final Table<Integer, byte[]> shelves = table();
 
         @Override
         public Promise<Void> keep(int shelf, byte[] piece) {
             shelves.put(shelf, piece);
             return Promise.done();
+        }
+
+        @Override
+        public void leave(int shelf, byte[] piece) {
+            shelves.put(shelf, piece);
+        }
+
+        @Override
+        public void clearFrom(int shelf) {
+            if (shelf >= 0) {
+                shelves.remove(shelf);
+                later().clearFrom(shelf - 1);
+            }
+        }
+
+        @Override
+        public void fillFrom(int shelf) {
+            if (shelf >= 0) {
+                shelves.put(shelf, piece(shelf));
+                later().fillFrom(shelf - 1);
+            }
+        }
+
+        @Override
+        public void remind(byte[] piece, int times) {
+            for (int time = 0; time < times; time++) {
+                after(Duration.ofDays(1)).leave(0, piece);
+            }
+        }
+
+        @Override
+        public Promise<Integer> count() {
+            return Promise.of((int) IntStream.range(0, 100).filter(shelves::containsKey).count());
         }
     }
 
@@ -45,7 +115,6 @@ class UnboundedStorageTest {
     private final Client client = world.client("east");
 
     @Test
-    @ExpectedToFail("there is no quota on what a program saves")
     void aVatThatSavesWithoutEndLeavesRoomForItsNeighbour() {
         Attic hoarder = client.await(client.create("hoarder", Attic.class, Blueprint.of(Hoarder.class)));
         client.await(client.create("neighbour", Attic.class, Blueprint.of(Hoarder.class)));
@@ -64,7 +133,6 @@ class UnboundedStorageTest {
     }
 
     @Test
-    @ExpectedToFail("no version of a program is ever deleted")
     void versionsThatWereReplacedLongAgoTakeNoRoom() throws IOException {
         int versions = 24;
         for (int version = 0; version < versions; version++) {
@@ -77,6 +145,117 @@ class UnboundedStorageTest {
                 .mapToLong(row -> row.value().length)
                 .sum();
         assertThat(storedBytes).isLessThan((long) versions * PIECE_BYTES * 3 / 4);
+    }
+
+    @Test
+    void aFullVatRefusesToGrowButCanReplaceAndDelete() {
+        Attic attic = atticForFourPieces();
+        IntStream.range(0, 4).forEach(shelf -> client.await(attic.keep(shelf, piece(shelf))));
+        world.losePower();
+        world.heal();
+
+        assertThatThrownBy(() -> client.await(attic.keep(4, piece(4))))
+                .isInstanceOfSatisfying(Failure.class, it -> assertThat(it.type()).isEqualTo("OverQuota"));
+        limit("attic", 2 * PIECE_BYTES);
+        client.await(attic.keep(3, piece(9)));
+        assertThat(client.await(attic.count())).isEqualTo(4);
+
+        attic.clearFrom(9);
+        world.settle();
+        client.await(attic.keep(4, piece(4)));
+        assertThat(client.await(attic.count())).isOne();
+    }
+
+    @Test
+    void aStepWaitsForALargerQuota() {
+        Attic attic = atticForFourPieces();
+        attic.fillFrom(9);
+
+        liftQuotaAndRetry();
+        assertThat(client.await(attic.count())).isEqualTo(10);
+    }
+
+    @Test
+    void oneWayCallsWaitForALargerQuota() {
+        Attic attic = atticForFourPieces();
+        IntStream.range(0, 10).forEach(shelf -> attic.leave(shelf, piece(shelf)));
+
+        liftQuotaAndRetry();
+        assertThat(client.await(attic.count())).isEqualTo(10);
+    }
+
+    @Test
+    void aRefusalThatNobodyLookedAtIsListed() {
+        Attic attic = atticForFourPieces();
+        List<Promise<Void>> results = IntStream.range(0, 5).mapToObj(shelf -> attic.keep(shelf, piece(shelf))).toList();
+        client.await(results.get(3));
+        client.close();
+        world.settle();
+
+        assertThat(world.kernel(0).failures()).map(it -> it.failure().type()).containsExactly("OverQuota");
+    }
+
+    @Test
+    void timersCountTowardTheQuota() {
+        atticForFourPieces().remind(piece(0), 5);
+
+        assertThat(onlyParkedTurn().failure().type()).isEqualTo("OverQuota");
+    }
+
+    @Test
+    void aVatHasTheQuotaThatNamesItMostExactly() {
+        List<Quota> quotas = List.of(new Quota("a", 1), new Quota("a*", 2), new Quota("*", 3));
+
+        assertThat(List.of("a", "ab", "b"))
+                .map(vat -> Quota.find(quotas, vat).orElseThrow().bytes())
+                .containsExactly(1L, 2L, 3L);
+        assertThatThrownBy(() -> limit("a*b", 1 << 20)).hasMessageContaining("ends in *");
+        assertThatThrownBy(() -> limit("a", 1000)).hasMessageContaining("at least 64 KiB");
+    }
+
+    @Test
+    void pruningLeavesWhatRollbacksAndOtherProgramsNeed() throws IOException {
+        FrontDesk desk = client.frontDesk();
+        for (int version = 0; version < 5; version++) {
+            FrontDesk.Intent intent = version == 0 ? FrontDesk.Intent.DEPLOY : FrontDesk.Intent.UPGRADE;
+            client.await(desk.deploy("shop", shopWith(piece(version)), intent, Optional.empty()));
+            client.await(desk.deploy("twin", shopWith(piece(version)), intent, Optional.empty()));
+        }
+        client.await(desk.rollBack("shop", Optional.of(3)));
+        client.await(desk.rollBack("shop", Optional.of(2)));
+
+        client.await(desk.prune("shop", 1));
+        world.settle();
+
+        assertThat(client.await(desk.versions("shop"))).map(ProgramVersion::version).containsExactly(2, 3, 5);
+        assertThatThrownBy(() -> client.await(desk.rollBack("shop", Optional.of(1))))
+                .hasMessageContaining("has been dropped");
+        assertThat(world.rollBack("shop").version()).isEqualTo(3);
+        assertThat(client.await(desk.rollBack("twin", Optional.of(1))).version()).isOne();
+    }
+
+    private Attic atticForFourPieces() {
+        limit("att*", 5 * PIECE_BYTES);
+        return client.await(client.create("attic", Attic.class, Blueprint.of(Hoarder.class)));
+    }
+
+    private void limit(String vats, int bytes) {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Limit(new Quota(vats, bytes)))))
+                .expect(AdminReply.Done.class);
+    }
+
+    private ParkedTurn onlyParkedTurn() {
+        world.run(Duration.ofSeconds(5));
+        List<ParkedTurn> parked = world.kernel(0).parkedTurns();
+        assertThat(parked).hasSize(1);
+        return parked.getFirst();
+    }
+
+    private void liftQuotaAndRetry() {
+        ParkedTurn parked = onlyParkedTurn();
+        limit("att*", 0);
+        assertThat(world.kernel(0).retry(parked.id())).isTrue();
+        world.settle();
     }
 
     private static byte[] piece(int seed) {

@@ -125,6 +125,12 @@ public interface FrontDesk extends Remote {
 
     Promise<List<ProgramInfo>> programs();
 
+    /** Oldest first. */
+    Promise<List<ProgramVersion>> versions(String program);
+
+    /** Drops all versions but the newest {@code keep}, the running one and the one that ran before it. */
+    Promise<Void> prune(String program, int keep);
+
     /**
      * Has every kernel give the names of its vats, sessions and programs to the heirs of abandoned shards. Its result is
      * what an operator must be told.

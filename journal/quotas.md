@@ -1,0 +1,38 @@
+# Quotas, and dropping old versions
+
+**The problem.** In `UnboundedStorageTest`, a vat that saved 4 MB on a disk with 2 MB of room stopped its neighbour. And 24 upgrades left 24 jars on every kernel.
+
+## The default
+
+These were weighed by reasoning, and only the last was built.
+
+| A vat may have | What is wrong with it |
+|---|---|
+| Half of the disk | No protection once others use the other half. It stops a vat that compresses well on a disk that is nearly empty. |
+| As much as is free | When something else fills the disk, every vat's steps are parked, where a new leader would have cost a second. |
+| Any size while half of the disk is free, and then the free space or a tenth of the disk | Many small vats can still fill a disk together. A large vat that compresses well is stopped early, once its disk is half full. |
+
+Free space is the measure because a full compaction writes a kernel's rows again before it deletes the old ones.
+
+## Where the operator's number lives
+
+In the map. In the vat's row it would have to follow moves, and could not cover vats that are yet to be made. In the nodes' files, a change would need restarts.
+
+## What a call pays
+
+Reading the counters in each turn would add a lookup, and finding its true growth would read every row that it replaces. So a vat in memory has an allowance of up to 64 KiB,
+from which each turn subtracts what it writes. The counters and the disk are read only when that is used up, and old rows only at the limit. `PeakCostTest` passes unchanged.
+
+Objects and steps are counted when their batch is sealed, so a vat can pass its quota by one batch. Large tables are estimated from one row in 16, and keys are not counted.
+
+## What a full vat does
+
+The first version treated a refusal like any failure, and the test's disk filled all the same, after 36 calls. A failed call is kept for a retry, which stores the very bytes that were refused.
+So such a call is not kept: if its caller never looks, only its failure is listed. A one-way call is parked instead.
+
+Deleting a large table takes steps, and a step is saved. So a full vat may have 1,000 steps of up to 1 KiB.
+
+## Versions
+
+The shard marks versions as dropped, and tells each kernel of each jar. A kernel deletes its copy unless a program there still needs it, since two programs or versions can share a jar.
+That check also makes a late message harmless. What the versions could have saved is one merged schema, which stays. An earlier release's schema is rebuilt from the jars before any is dropped.
