@@ -1,9 +1,5 @@
 package dev.vatline.cli;
 
-import dev.vatline.cli.programs.VersionsCommand;
-
-import dev.vatline.cli.admin.QuotaCommand;
-
 import dev.vatline.cli.admin.AbandonCommand;
 import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
@@ -21,6 +17,7 @@ import dev.vatline.cli.admin.OverrideCommand;
 import dev.vatline.cli.admin.ParkedCommand;
 import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.PromisesCommand;
+import dev.vatline.cli.admin.QuotaCommand;
 import dev.vatline.cli.admin.RestoreCommand;
 import dev.vatline.cli.admin.RetireCommand;
 import dev.vatline.cli.admin.StatusCommand;
@@ -42,6 +39,7 @@ import dev.vatline.cli.programs.ServicesCommand;
 import dev.vatline.cli.programs.TypeScriptCommand;
 import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
+import dev.vatline.cli.programs.VersionsCommand;
 import dev.vatline.cli.sim.SimCommand;
 import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.netty.HostNames;

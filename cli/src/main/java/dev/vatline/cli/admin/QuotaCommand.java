@@ -18,7 +18,12 @@ public final class QuotaCommand implements Runnable {
     @Parameters(index = "0", arity = "0..1", paramLabel = "VATS", description = "A name, or a prefix that ends in *.")
     private @Nullable String vats;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "SIZE", converter = Size.class, description = "Such as 20GiB.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "SIZE",
+            converter = Size.class,
+            description = "Such as 20GiB.")
     private @Nullable Long bytes;
 
     @Option(names = "--remove", description = "Remove the quota for VATS.")

@@ -19,7 +19,8 @@ public final class VersionsCommand extends Connected {
     @Option(
             names = "--keep",
             paramLabel = "COUNT",
-            description = "Drop all but this many of the newest. The running version and the one that ran before it stay.")
+            description =
+                    "Drop all but this many of the newest. The running version and the one that ran before it stay.")
     private @Nullable Integer keep;
 
     @Override
@@ -28,7 +29,9 @@ public final class VersionsCommand extends Connected {
             await(client, client.frontDesk().prune(program, keep));
         }
         List<ProgramVersion> versions = await(client, client.frontDesk().versions(program));
-        print(Map.of("versions", versions), versions.stream().map(VersionsCommand::describe).collect(Collectors.joining("\n")));
+        print(
+                Map.of("versions", versions),
+                versions.stream().map(VersionsCommand::describe).collect(Collectors.joining("\n")));
     }
 
     private static String describe(ProgramVersion it) {

@@ -1,13 +1,12 @@
 package dev.vatline.kernel.store;
 
-import java.util.Objects;
-
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.SizeRows.Counts;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.turn.Errors;
-
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
@@ -16,6 +14,7 @@ import dev.vatline.kernel.order.Freight;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;

@@ -1,7 +1,5 @@
 package dev.vatline.node.audit;
 
-import dev.vatline.node.charter.Quota;
-
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
@@ -11,6 +9,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.AuditEntries;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.values.directory.AuditEntry;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -80,7 +80,8 @@ public record Charter(
                 restoredKernels,
                 List.of(),
                 List.of(),
-                Versions.OF_RELEASE.oldest(), List.of());
+                Versions.OF_RELEASE.oldest(),
+                List.of());
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -97,12 +98,24 @@ public record Charter(
                 tokens,
                 restoredKernels,
                 latest,
-                pastRights, clusterVersion, quotas);
+                pastRights,
+                clusterVersion,
+                quotas);
     }
 
     public Charter withClusterVersion(int other) {
         return new Charter(
-                fingerprint, layout, map, keepers, firstMembers, tokens, restoredKernels, changes, pastRights, other, quotas);
+                fingerprint,
+                layout,
+                map,
+                keepers,
+                firstMembers,
+                tokens,
+                restoredKernels,
+                changes,
+                pastRights,
+                other,
+                quotas);
     }
 
     public Holders holders() {
@@ -228,7 +241,9 @@ public record Charter(
                     in.list(Token::read),
                     in.count(),
                     in.list(AuditEntries::read),
-                    in.list(from -> Grant.decode(from.bytes())), clusterVersion, in.list(Quota::read));
+                    in.list(from -> Grant.decode(from.bytes())),
+                    clusterVersion,
+                    in.list(Quota::read));
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

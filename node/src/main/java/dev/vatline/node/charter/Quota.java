@@ -18,7 +18,8 @@ public record Quota(String vats, long bytes) {
     public static Optional<Quota> find(List<Quota> quotas, String vat) {
         return quotas.stream()
                 .filter(quota -> Grant.matches(List.of(quota.vats), vat))
-                .max(Comparator.comparingInt(quota -> quota.vats.equals(vat) ? Integer.MAX_VALUE : quota.vats.length()));
+                .max(Comparator.comparingInt(
+                        quota -> quota.vats.equals(vat) ? Integer.MAX_VALUE : quota.vats.length()));
     }
 
     /**

@@ -1,10 +1,9 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.platform.disk.Disk;
-
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
+import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;

@@ -1,15 +1,13 @@
 package dev.vatline.node.map;
 
 import dev.vatline.kernel.turn.Surroundings;
-
-import dev.vatline.node.charter.Quota;
-
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Heir;

@@ -1,10 +1,9 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.charter.Quota;
-
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -113,6 +112,8 @@ final class CharterDraft {
                 tokens,
                 base.restoredKernels(),
                 base.changes(),
-                pastRights, clusterVersion, quotas);
+                pastRights,
+                clusterVersion,
+                quotas);
     }
 }

@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.values.directory.ProgramVersion;
-
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -15,6 +13,7 @@ import dev.vatline.values.directory.FrontDesk.Keyed;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.ProgramVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

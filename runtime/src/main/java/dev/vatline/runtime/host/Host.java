@@ -21,5 +21,6 @@ interface Host
                 Calls.OfShownReferences,
                 Calls.OfTickets,
                 Calls.OfReleases,
-                Calls.OfRegistry, Calls.OfStoredVersions,
+                Calls.OfRegistry,
+                Calls.OfStoredVersions,
                 Calls.OfRelisting {}

@@ -18,5 +18,6 @@ interface HostSteps
                 Steps.OfLoading,
                 Steps.OfSchemaHistory,
                 Steps.OfReleases,
-                Steps.OfRegistry, Steps.OfStoredVersions,
+                Steps.OfRegistry,
+                Steps.OfStoredVersions,
                 Steps.OfRelisting {}

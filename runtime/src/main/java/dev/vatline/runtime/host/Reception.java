@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.values.directory.ProgramVersion;
-
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -20,6 +18,7 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.ProgramVersion;
 import dev.vatline.values.directory.ShownNames;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;

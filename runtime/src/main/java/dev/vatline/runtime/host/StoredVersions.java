@@ -75,9 +75,14 @@ record StoredVersions(
     /** A jar is stored once, however many versions and programs have it. */
     @Override
     public void dropJar(String digest) {
-        boolean isNeeded = anyRow(installed, (_, it) -> it.current().equals(digest) || it.staged().equals(Optional.of(digest)))
-                || anyRow(programs, (name, at) -> at.digests().contains(digest)
-                        && stored(name, at).stream().anyMatch(it -> it.digest().equals(digest)));
+        boolean isNeeded = anyRow(
+                        installed,
+                        (_, it) -> it.current().equals(digest) || it.staged().equals(Optional.of(digest)))
+                || anyRow(
+                        programs,
+                        (name, at) -> at.digests().contains(digest)
+                                && stored(name, at).stream()
+                                        .anyMatch(it -> it.digest().equals(digest)));
         if (!isNeeded) {
             past.jars().remove(digest);
         }

@@ -79,8 +79,8 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var adopting = new Adopting(adopters, builder, hosts);
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
         var versions = new StoredVersions(programs, droppedVersions, installed, past, hosts);
-        var registry =
-                new Registry(programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, versions, hosts);
+        var registry = new Registry(
+                programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, versions, hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, hosts),
                 shard,

@@ -1,19 +1,17 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.node.charter.Quota;
-
-import dev.vatline.api.Table;
-
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
@@ -149,8 +147,8 @@ final class Landlord {
             Tenant made =
                     client.create(name, Tenant.class, Blueprint.of(Lodger.class).onKernel(kernel));
             for (int box = 0; box < 2; box++) {
-            var _ = client.future(made.hoard()).thenAccept(boxes -> mostBoxes = Math.max(mostBoxes, boxes));
-}
+                var _ = client.future(made.hoard()).thenAccept(boxes -> mostBoxes = Math.max(mostBoxes, boxes));
+            }
             return client.future(Promise.of(made)).thenRun(() -> confirmed.put(name, new HashSet<>(Set.of(kernel))));
         }
         confirmed.getOrDefault(name, new HashSet<>()).add(kernel);

@@ -1,41 +1,31 @@
 package dev.vatline.simulator.programs;
 
-import dev.vatline.kernel.turn.ParkedTurn;
-
-import dev.vatline.node.admin.AdminReply;
-
-import dev.vatline.node.admin.AdminRequest;
-
-import dev.vatline.node.charter.Amendment;
-
-import dev.vatline.node.charter.Quota;
-
-import dev.vatline.values.directory.ProgramVersion;
-
-import java.util.stream.IntStream;
-
-import java.util.List;
-
-import dev.vatline.api.Failure;
-
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.turn.ParkedTurn;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.ProgramVersion;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -106,7 +96,8 @@ class UnboundedStorageTest {
 
         @Override
         public Promise<Integer> count() {
-            return Promise.of((int) IntStream.range(0, 100).filter(shelves::containsKey).count());
+            return Promise.of(
+                    (int) IntStream.range(0, 100).filter(shelves::containsKey).count());
         }
     }
 
@@ -155,7 +146,8 @@ class UnboundedStorageTest {
         world.heal();
 
         assertThatThrownBy(() -> client.await(attic.keep(4, piece(4))))
-                .isInstanceOfSatisfying(Failure.class, it -> assertThat(it.type()).isEqualTo("OverQuota"));
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.type()).isEqualTo("OverQuota"));
         limit("attic", 2 * PIECE_BYTES);
         client.await(attic.keep(3, piece(9)));
         assertThat(client.await(attic.count())).isEqualTo(4);
@@ -187,7 +179,9 @@ class UnboundedStorageTest {
     @Test
     void aRefusalThatNobodyLookedAtIsListed() {
         Attic attic = atticForFourPieces();
-        List<Promise<Void>> results = IntStream.range(0, 5).mapToObj(shelf -> attic.keep(shelf, piece(shelf))).toList();
+        List<Promise<Void>> results = IntStream.range(0, 5)
+                .mapToObj(shelf -> attic.keep(shelf, piece(shelf)))
+                .toList();
         client.await(results.get(3));
         client.close();
         world.settle();
@@ -227,11 +221,14 @@ class UnboundedStorageTest {
         client.await(desk.prune("shop", 1));
         world.settle();
 
-        assertThat(client.await(desk.versions("shop"))).map(ProgramVersion::version).containsExactly(2, 3, 5);
+        assertThat(client.await(desk.versions("shop")))
+                .map(ProgramVersion::version)
+                .containsExactly(2, 3, 5);
         assertThatThrownBy(() -> client.await(desk.rollBack("shop", Optional.of(1))))
                 .hasMessageContaining("has been dropped");
         assertThat(world.rollBack("shop").version()).isEqualTo(3);
-        assertThat(client.await(desk.rollBack("twin", Optional.of(1))).version()).isOne();
+        assertThat(client.await(desk.rollBack("twin", Optional.of(1))).version())
+                .isOne();
     }
 
     private Attic atticForFourPieces() {
