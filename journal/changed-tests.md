@@ -578,7 +578,9 @@ These tests hold a packet up by cutting only some routes, which a [diversion](di
 `ClocksTest.aSingleReplicaThatFindsNoPeer*` ran turns that use time with two nodes of ten. Those could be [two sleepers](clocks-of-two-sleepers.md), so it now asserts that the kernel opens with two, and starts a third for its turns.
 ## Restarts that no longer wait
 
-These changes were undone with [their feature](second-failures.md). One is worth making again, from 8ccbd4ca: the 12,000 equal writes of `MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` become one batch, so it has no long backlog.
+The tests that rebooted a machine in place of a restart, while [notes in memory](second-failures.md) existed, restart again. Those of the notes went with them.
+`MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` took the role `CATCHING_UP` as the sign that the gate had opened, and now looks at the log. Its 12,000 equal writes had also become one batch, so they now differ.
+Two thirds of `GateStorm`'s seeds, and of `Storm`'s, keep a reserve.
 
 ## A second reading
 

@@ -50,7 +50,7 @@ Only evidence from outside those disks can tell them apart, and a loss of power 
 | Evidence that was considered | Why it was not built |
 |---|---|
 | A clean stop tells one peer where it stopped | Safe only with one witness and a token against late packets, and it covers neither a crash nor the witness's region being the lost one. |
-| The last synced position, kept in shared memory | Covers a process's restart, but not a machine's or a container's. |
+| The last synced position, kept in shared memory | Covers a process's restart, but not a machine's or a container's. It was [built later, and removed](second-failures.md). |
 | A clean stop waits until a silent voter has lost its vote | Misses a stop in the first second, and the likelier order, in which the node is down already. |
 
 ## A member that had deleted its copy

@@ -1,8 +1,5 @@
 # Two intact replicas of three go on
 
-**Neither design below is in the product.** Notes lost commits. Permits worked, and 1886fba0 has them, but they add one way to lose commits: an `override map` that loses a permit, together with one old disk.
-They had also passed only 10,000 random runs in their last form. They can return once an overridden map counts every reserve as if it had a permit, and 100,000 runs lose nothing.
-
 **The problem.** On 36 real nodes, a kernel waited for an `override` in 8 trials of 8 if one of its nodes was down, even gently, and another was lost before it returned. Every rolling restart opened that window.
 It also waited in 5 of 6 if a node restarted within three seconds of another's loss. The overrides lost nothing.
 

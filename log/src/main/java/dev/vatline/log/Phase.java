@@ -45,6 +45,7 @@ sealed interface Phase {
                     : gate.problem();
             return ReplicaStatus.waiting(
                     damage + problem,
+                    gate.doubt(),
                     gate.awaited(),
                     recovery.files().log().last().term());
         }

@@ -6,6 +6,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.raft.Fitness;
+import dev.vatline.log.raft.Permit;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
@@ -225,7 +226,7 @@ public final class Node implements Acceptor {
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
-                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast())),
+                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast(), pasts.mapTerm())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 
@@ -447,8 +448,16 @@ public final class Node implements Acceptor {
         }
 
         @Override
-        public MapLeader startMap(Leadership leadership) {
-            return new MapLeader(leadership, firstLoop, self, tuning.checkInMillis(), tuning.deadAfterMillis(), map);
+        public MapLeader startMap(Leadership leadership, int term) {
+            return new MapLeader(
+                    leadership,
+                    term,
+                    new SplittableRandom(machine.seed() + firstLoop.steadyNanos()),
+                    firstLoop,
+                    self,
+                    tuning.checkInMillis(),
+                    tuning.deadAfterMillis(),
+                    map);
         }
 
         @Override
@@ -459,6 +468,11 @@ public final class Node implements Acceptor {
         @Override
         public void settled(Seat seat, long charterVersion) {
             firstLoop.execute(() -> map.settled(seat, charterVersion));
+        }
+
+        @Override
+        public void askPermit(int kernel, Permit wanted) {
+            firstLoop.execute(() -> map.askPermit(kernel, wanted));
         }
 
         @Override

@@ -181,7 +181,7 @@ final class NodeLoop implements PeerRouter.Listener {
         }
     }
 
-    NodeReport report(ClusterTime time, Usage usage, boolean hasPast) {
+    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, int mapTerm) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
@@ -196,6 +196,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 self.id(),
                 self.savedVersion(),
                 hasPast,
+                mapTerm,
                 clients.attached(),
                 peers.channels().connections(),
                 peers.channels().packetsSent(),

@@ -80,6 +80,7 @@ class NodeMetricsTest {
                         0,
                         0,
                         0,
+                        0,
                         List.of(),
                         backlogs,
                         List.of(),

@@ -148,10 +148,8 @@ public final class Packets {
                 .flag(answer.isLeader())
                 .flag(answer.isImpaired())
                 .flag(answer.isDamaged());
-        return answer.members()
-                .encode(out)
-                .list(answer.settledVoters(), (member, to) -> to.number(member))
-                .number(answer.mapVersion());
+        answer.members().encode(out);
+        return answer.settled().encode(out).number(answer.mapVersion());
     }
 
     private static Answer decodeAnswer(Decoder in) {
@@ -165,7 +163,7 @@ public final class Packets {
                 in.flag(),
                 in.flag(),
                 Members.decode(in),
-                in.list(Decoder::count),
+                Members.decode(in),
                 in.number());
     }
 

@@ -275,7 +275,7 @@ public final class Raft {
     private void canvass(Round round, int term) {
         campaign = new Campaign(round, new ArrayList<>(List.of(self)));
         Canvass canvass = new Canvass(term, round, log.last());
-        Stream.concat(log.members().voters().stream(), rules.survivors().stream())
+        Stream.concat(electors().voters().stream(), rules.survivors().stream())
                 .distinct()
                 .filter(member -> member != self)
                 .forEach(member -> sendAfterSync(member, canvass));
@@ -334,8 +334,12 @@ public final class Raft {
         tally(campaign);
     }
 
+    private Members electors() {
+        return rules.mayCallReserve() ? log.members().withReserveVoting() : log.members();
+    }
+
     private void tally(Campaign current) {
-        Members members = log.members();
+        Members members = electors();
         boolean hasMajority = members.voters().contains(self) && members.isMajority(current.supporters::contains);
         List<Integer> survivors = hasMajority ? List.of() : rules.survivors();
         boolean hasWon = hasMajority || (!survivors.isEmpty() && current.supporters.containsAll(survivors));
@@ -347,7 +351,8 @@ public final class Raft {
         } else {
             campaign = null;
             leader = self;
-            leading = new LeaderState(self, disk, peers, commitIndex, survivors);
+            boolean needsReserve = hasMajority && !log.members().isMajority(current.supporters::contains);
+            leading = new LeaderState(self, disk, peers, commitIndex, needsReserve ? members.voters() : survivors);
         }
     }
 

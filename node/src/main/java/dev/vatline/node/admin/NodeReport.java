@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * What one node says of itself.
  *
  * @param hasPast whether its own records show that the cluster has run
+ * @param mapTerm a term that the map reached after its last override, or zero
  * @param connections to other nodes
  * @param packetsSent to other nodes, since it started
  * @param backlogs for each kernel that it leads, the few sources with the most under way
@@ -18,6 +19,7 @@ public record NodeReport(
         int node,
         long mapVersion,
         boolean hasPast,
+        int mapTerm,
         int clients,
         int connections,
         long packetsSent,
@@ -39,6 +41,7 @@ public record NodeReport(
                 node,
                 mapVersion,
                 hasPast,
+                mapTerm,
                 clients + other.clients,
                 connections + other.connections,
                 packetsSent + other.packetsSent,

@@ -11,6 +11,8 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.raft.Fitness;
+import dev.vatline.log.raft.Permit;
+import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -168,12 +170,17 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(long mapVersion, Seat seat, List<String> regions, Set<Integer> removed, boolean mayFound) {
+    void follow(
+            long mapVersion, Seat seat, Seat keepers, List<String> regions, Set<Integer> removed, boolean mayFound) {
         replica.wishes().setMapVersion(mapVersion);
         replica.wishes().setMembers(seat.replicas());
         replica.wishes().setRegions(regions);
         replica.wishes().setLeaving(seat.leaving());
         replica.wishes().setRemoved(removed);
+        // A reserve is of use only if the keepers can outlive two of the members.
+        boolean keepsReserve = keepers.replicas().size() > 1 && !seat.replicas().containsAll(keepers.replicas());
+        replica.wishes().setRegister(keepsReserve ? leaders.pasts().register() : DesiredMembers.NO_REGISTER);
+        replica.wishes().setPermit(leaders.pasts().permit(group));
         replica.wishes().setPreferredLeader(seat.replicas().getFirst());
         isMapRecent = mayFound;
         forbidSecondFounding();
@@ -225,6 +232,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Notice notice -> ahead.take(notice);
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
             case PeerMessage.OfTestaments word -> ahead.take(sender, word);
+
             case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -272,7 +280,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     /** Goes on without the members that do not answer, unless they are {@code present}. Returns whether it was waiting. */
-    public boolean overrideGate(List<Integer> present) {
+    public boolean overrideGate(List<Integer> present, int pastTerm) {
         replica.wishes().setPresent(Set.copyOf(present));
         int termBefore = replica.term();
         if (history.mayBeOverridden() || HistoryCheck.isWait(problem)) {
@@ -281,6 +289,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             serveIfSound();
             return true;
         }
+        replica.wishes().setPastTerm(pastTerm);
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
             history.override(termBefore);
@@ -338,6 +347,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
+                status.doubt(),
                 status.awaited(),
                 status.followers().stream()
                         .filter(follower -> !follower.isCaughtUp())
@@ -481,7 +491,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     private void startMap(Leadership granted) {
-        mapLeader = leaders.startMap(granted);
+        mapLeader = leaders.startMap(granted, term);
         ahead.leadKeepers(granted);
         started();
     }
@@ -544,6 +554,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         ahead.deposed();
         stopServing();
         placeWaitingClients();
+    }
+
+    @Override
+    public void askKeepers(Permit wanted) {
+        leaders.askPermit(group, wanted);
     }
 
     @Override

@@ -193,13 +193,13 @@ final class MembersTest {
             behind.kill();
             Leadership leadership = group.leader().leadership;
             for (int batch = 0; batch < 12_000; batch++) {
-                leadership.rows().put(new byte[] {9}, new byte[0]);
+                leadership.rows().put(new byte[] {9}, new byte[] {(byte) batch});
                 leadership.commit(() -> {});
                 group.run(batch % 100 == 0 ? 5 : 0);
             }
             behind.start();
             behind.disk.setSyncNanos(20_000_000, 20_000_000);
-            group.await("the gate", () -> behind.is(ReplicaStatus.Role.CATCHING_UP));
+            group.await("the gate", () -> behind.status().lastIndex() > 0);
             behind.disk.crashAtWrite(write, behind::kill);
             group.run(1000);
             behind.disk.cancelCrash();
