@@ -38,4 +38,4 @@ I took the slow disk to matter only on the leader. Under `spread` the same node 
 It was never more than half a second behind, so it counted as keeping up, and each such hop waited for its sync. A follower whose syncs take 60 ms longer than the leader's is now given no packets.
 That gave 716, 776 and 769 (69314b82, run by itself), against an aim of 750. Most chains are still over 250 ms late, since each such hop now waits for a round trip between regions.
 
-One of 3,000 new seeds of the log's random runs (500827) waited at the gate. Its network repeated a dead leader's heartbeats for two seconds, so that member still had its vote when another restarted. The run was left as it is.
+One of 3,000 new seeds of the log's random runs (500827) waited at the gate. Its network repeated a dead leader's heartbeats for two seconds, so that member still had its vote when another restarted. The storm was wrong to count its six seconds from the death, and [now counts them from the last packet](changed-tests.md).

@@ -1,8 +1,5 @@
 # Two intact replicas of three go on
 
-**The problem.** On 36 real nodes, a kernel waited for an `override` in 8 trials of 8 if one of its nodes was down, even gently, and another was lost before it returned. Every rolling restart opened that window.
-It also waited in 5 of 6 if a node restarted within three seconds of another's loss. The overrides lost nothing.
-
 **No rule ends every such wait.** Copy B's disk after its last word to any witness. Let A and B commit without C. Silence A, and reboot B on the copy. B, C and the witness see just what an honest reboot shows.
 So the evidence must join every commit, or the wait must stay.
 
@@ -40,10 +37,30 @@ Raft needs no permit for that. The gate does: it skips a silent reserve, which i
 - The log says whether there is a reserve, and not the map, since an old disk has an old map.
 - The winner gives the reserve its vote back, which is an ordinary change by one member. The lost voter then becomes the reserve in turn.
 - The reserve of a change that may not have committed still counts, like a former voter.
-- A reserve that has rebooted needs only one voter, if the other has no permit and there is no learner to promote. That is why each reserve gets only one permit.
+- A reserve that has rebooted needs only the voter that has the permit, if there is no learner to promote.
 
-The price is that a node which restarts beside a dead node waits for the map's leader. So a kernel on the keepers' own nodes, which could gain nothing, keeps no reserve.
-An `override map` that loses commits can lose a permit. An old disk of that kernel at the same time could then go unnoticed.
+The price is that a node which restarts beside a dead node waits for the map's leader. So a kernel on the keepers' own nodes, which could gain nothing, keeps no reserve, and a leader drops its reserve once the keepers have missed three check-ins.
+
+## One decision for each reserve
+
+The first permits (1886fba0) were taken out again. A gate asked the keepers whether a permit existed, and skipped the reserve if none did. That had two holes:
+
+- An `override map` can lose a permit. Its holder, on an old disk, then skipped the reserve and went on with the other voter.
+- "None" was true only for a moment. If the node's earlier process was only frozen, it could get the permit later, and go on with the reserve beside its successor. Reading found this one.
+
+Now the gate has the keepers **cancel** the reserve. Each reserve is decided once: for one voter, for the other, or for nobody. A decision never changes, so answers need no nonce and no fresh majority, and they ride on check-ins.
+
+| Against a lost decision | Verdict |
+|---|---|
+| An overridden map counts every reserve as permitted, for ever | Safe, but each later restart beside a dead node would wait. |
+| Each new leader of the map does | The map's leader is often the node that failed, and a power cut would stop every kernel with a dead node. |
+| It does until each kernel's leader has reported | That leader's follower may still hold a lost permit. |
+| **The reserve names the keepers' list** | Chosen. The list has a random id. A leader of the map begins another if it finds none, if its term shows an override since, or if its log is behind its node's map. So a restore needs no rule. |
+
+That needs every override to show in the term, and two did not. Empty replicas kept term zero. And a second override from empty folders could land below the first, so a keeper that returned won with its older list.
+An override of the map now asks every node for the last term that it saved, and goes past it. The first try sent that term with check-ins, but those do not reach a map with no leader, as `LostPermitTest` showed.
+
+The keepers' own gate is trusted. If two of their disks go back together unnoticed, they can decide twice, and a third old disk in that kernel would then lose commits.
 
 ## The model
 
@@ -64,13 +81,16 @@ None of 1,500,000 walks lost a commit. These figures are from the model with not
 | Peers know of no later members | 506,610 |
 | The reserve asks the keepers | 870,040 |
 
-The last two show that a hole as deep as those could escape that many walks.
+With single decisions, the model also has cancellations, dropped reserves, and keepers that lose their list. Without a new list after that loss, it loses a commit.
+
+The table's last two rows show that a hole as deep as those could escape that many walks.
 
 ## What went wrong on the way
 
 - Four early walks lost a commit with every rule. The model let a candidate go on collecting votes after it had followed a leader, which `Raft` does not.
 - A life was first announced only at each new term or change of members. Two of 1,000 runs of `SecondFailureStorm` lost that packet in a cut, and a later restart waited. It is now repeated every ten seconds.
-- An override took one missing voter of two for harmless, though it may have gone on with the reserve. Reading found that, and `GateShortcutsTest` showed two leaders. An absent reserve now counts as a missing voter, unless the keepers say that nobody else has its permit.
+- An override took one missing voter of two for harmless, though it may have gone on with the reserve. Reading found that, and `GateShortcutsTest` showed two leaders. An absent reserve now counts as a missing voter, unless the keepers cancel it.
+- Cancellations passed every storm of the log, and never reached real keepers, since the messages' codec refuses negative numbers. The tests of a lost permit passed for that reason alone. Taking the rule out, and seeing them still pass, showed it.
 
 ## What was run
 
@@ -91,5 +111,5 @@ Nine real nodes on four busy cores met nine second failures under load, seven of
 |---|---|
 | A node restarts while a lost or frozen node still has its vote | The argument above. |
 | An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
-| The last voter restarts before the reserve has its vote back | Its disk could be old. |
+| A voter restarts, and one is lost, before the reserve has its vote back | The restart cancels the reserve, or the last disk could be old. |
 | A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |

@@ -177,7 +177,22 @@ final class GateShortcutsTest {
         assertThat(group.commit(3)).isLessThan(20_000);
     }
 
-    private static Group withOneInReserve() {
+    @Test
+ void aDeadLeaderLosesItsVoteOnceTheRepeatsOfItsPacketsHaveEnded() {
+ Group group = Group.started(1, 3, LogTuning.TINY);
+ group.duplication = 1;
+ group.run(3000);
+ Machine dead = group.leader();
+ dead.losePower();
+ group.awaitSilence(dead, 6000);
+ Machine restarted = group.leader();
+ restarted.losePower();
+ restarted.start();
+
+ assertThat(group.commit(3)).isLessThan(5000);
+ }
+
+ private static Group withOneInReserve() {
         Group group = Group.started(1, 3, LogTuning.TINY);
         group.keepsReserve = true;
         group.want(group.wanted);

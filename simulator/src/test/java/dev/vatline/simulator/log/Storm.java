@@ -218,7 +218,7 @@ final class Storm {
         group.run(30_000);
         Machine dead = group.machine(group.wanted.get(random.nextInt(group.wanted.size())));
         dead.losePower();
-        group.run(6_000);
+        group.awaitSilence(dead, 6_000);
         if (random.nextBoolean()) {
             moveMember();
         }
