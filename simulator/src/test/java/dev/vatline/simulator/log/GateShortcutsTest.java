@@ -178,21 +178,21 @@ final class GateShortcutsTest {
     }
 
     @Test
- void aDeadLeaderLosesItsVoteOnceTheRepeatsOfItsPacketsHaveEnded() {
- Group group = Group.started(1, 3, LogTuning.TINY);
- group.duplication = 1;
- group.run(3000);
- Machine dead = group.leader();
- dead.losePower();
- group.awaitSilence(dead, 6000);
- Machine restarted = group.leader();
- restarted.losePower();
- restarted.start();
+    void aDeadLeaderLosesItsVoteOnceTheRepeatsOfItsPacketsHaveEnded() {
+        Group group = Group.started(1, 3, LogTuning.TINY);
+        group.duplication = 1;
+        group.run(3000);
+        Machine dead = group.leader();
+        dead.losePower();
+        group.awaitSilence(dead, 6000);
+        Machine restarted = group.leader();
+        restarted.losePower();
+        restarted.start();
 
- assertThat(group.commit(3)).isLessThan(5000);
- }
+        assertThat(group.commit(3)).isLessThan(5000);
+    }
 
- private static Group withOneInReserve() {
+    private static Group withOneInReserve() {
         Group group = Group.started(1, 3, LogTuning.TINY);
         group.keepsReserve = true;
         group.want(group.wanted);

@@ -121,17 +121,19 @@ final class Group {
         }
         deliverAt(dueNanos, from, to, packet);
         if (random.nextDouble() < duplication) {
-            deliverAt(dueNanos + random.nextLong(2_000_000_000), from, to, packet); } }
+            deliverAt(dueNanos + random.nextLong(2_000_000_000), from, to, packet);
+        }
+    }
 
- private void deliverAt(long dueNanos, int from, int to, byte[] packet) {
- machine(from).heardUntilNanos = Math.max(machine(from).heardUntilNanos, dueNanos);
- timeline.at(dueNanos, () -> machine(to).deliver(from, packet));
- }
+    private void deliverAt(long dueNanos, int from, int to, byte[] packet) {
+        machine(from).heardUntilNanos = Math.max(machine(from).heardUntilNanos, dueNanos);
+        timeline.at(dueNanos, () -> machine(to).deliver(from, packet));
+    }
 
- /** Runs until a machine that is down has been silent for some time. Repeats of its packets can outlive it by seconds. */
- void awaitSilence(Machine dead, long millis) {
- run(millis + Math.max(0, dead.heardUntilNanos - timeline.nowNanos()) / 1_000_000);
- }
+    /** Runs until a machine that is down has been silent for some time. Repeats of its packets can outlive it by seconds. */
+    void awaitSilence(Machine dead, long millis) {
+        run(millis + Math.max(0, dead.heardUntilNanos - timeline.nowNanos()) / 1_000_000);
+    }
 
     void run(long millis) {
         timeline.runUntil(timeline.nowNanos() + millis * 1_000_000);

@@ -20,7 +20,7 @@ import java.util.List;
 final class Machine implements Replica.Listener, Replica.Transport {
     final int id;
     SimulatedDisk disk;
-long heardUntilNanos;
+    long heardUntilNanos;
     SimulatedProcess process;
     Replica replica;
     Leadership leadership;
