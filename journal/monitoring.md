@@ -93,3 +93,11 @@ An operator's jobs were tried in a real browser, and the page failed half of the
 | The header stayed green when its node hung | A refresh may rightly take 30 s | A probe of `/healthz` each second |
 | A trace with a node down looked whole | A missing end leaves no orphan | It names every node that is silent or younger than the trace. That can name too many |
 | No way to find a stuck promise | Diagnoses needed a client with a token | They also run inside a node, only when asked, and two at once at most |
+
+## Each method's latency
+
+Operators could see that commits were slow, but not which method was. Timing every turn needs two readings of the clock, decoding its name, and a record that lasts until its commit.
+Plain sampling avoids that, but never sees a method that runs once an hour. So a kernel times its first 100 turns in each second, and a random one in 128 of the rest, which counts 128 times.
+A turn that is not timed pays for one random number. In `MethodTimesTest`, under 1% of a million turns are timed, and each method's count is within 5%.
+
+The time starts with the turn, since a call carries no time of arrival, and storing one would cost every call. A name gets a series only once it has succeeded, or a caller could use up the places with made-up ones.

@@ -23,6 +23,10 @@
       <source>src/dist/alerts.yml</source>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>src/dist/dashboard.json</source>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>

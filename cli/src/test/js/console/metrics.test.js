@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -38,6 +38,7 @@ test("any token reads metrics, and only an administrator's the console's data", 
 
   assert.equal((await fetch(`${webs[0]}/metrics`)).status, 401);
   assert.equal((await get(webs[0], "/metrics", scraper)).status, 200);
+  assert.doesNotMatch(await (await get(webs[0], "/metrics", scraper)).text(), /vatline_method_/);
   for (const path of ["overview", "traces", "trace"]) {
     assert.equal((await fetch(`${webs[0]}/console/api/${path}`)).status, 401);
     assert.equal((await get(webs[0], `/console/api/${path}`, scraper)).status, 403);
@@ -54,18 +55,21 @@ test("counters and tables follow the work", async (t) => {
   assert.equal(await total('vatline_table_entries{kernel="\\d+",table="vats"}'), 10);
   assert.equal(await total('vatline_replica_serving{kernel="\\d+"}'), 9);
   assert.ok((await total("vatline_commit_duration_seconds_count")) > 0);
+  assert.ok((await total('vatline_method_duration_seconds_sum{program="[^"]+",method="referrals"}')) > 0);
   assert.ok((await total("vatline_spans_exported_total")) >= 11);
 });
 
-test("the alerts name only metrics that exist", async () => {
-  const page = (await Promise.all(webs.map(async (web) => (await get(web, "/metrics")).text()))).join("");
-  const names = readFileSync("../../dist/alerts.yml", "utf8").match(/vatline_\w+/g) ?? [];
-  assert.ok(names.length > 0);
-  assert.deepEqual(
-    names.filter((name) => !new RegExp(`^${name}[{ ]`, "m").test(page)),
-    [],
-  );
-});
+for (const file of ["alerts.yml", "dashboard.json"]) {
+  test(`${file} names only metrics that exist`, async () => {
+    const page = (await Promise.all(webs.map(async (web) => (await get(web, "/metrics")).text()))).join("");
+    const names = readFileSync(`../../dist/${file}`, "utf8").match(/vatline_\w+/g) ?? [];
+    assert.ok(names.length > 0);
+    assert.deepEqual(
+      names.filter((name) => !new RegExp(`^${name}[{ ]`, "m").test(page)),
+      [],
+    );
+  });
+}
 
 const hasPromtool = !spawnSync("promtool", ["--version"]).error;
 
@@ -82,4 +86,15 @@ test("a kernel without a leader raises an alert for as long as it is in the map"
     encoding: "utf8",
   });
   assert.equal(status, 0, stdout + stderr);
+});
+
+test("the dashboard's queries are well formed", { skip: !hasPromtool && "promtool is not installed" }, (t) => {
+  /** @type {{panels: {targets: {expr: string}[]}[]}} */
+  const { panels } = JSON.parse(readFileSync("../../dist/dashboard.json", "utf8").replaceAll("$__rate_interval", "1m"));
+  const rules = panels.flatMap((panel) => panel.targets).map(({ expr }, index) => ({ record: `query${index}`, expr }));
+  const folder = mkdtempSync(join(tmpdir(), "vatline-rules-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  writeFileSync(join(folder, "rules"), JSON.stringify({ groups: [{ name: "dashboard", rules }] }));
+  const { stdout, stderr } = spawnSync("promtool", ["check", "rules", join(folder, "rules")], { encoding: "utf8" });
+  assert.ok(stdout.includes(`SUCCESS: ${rules.length} rules`), stdout + stderr);
 });

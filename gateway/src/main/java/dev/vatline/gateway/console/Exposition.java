@@ -1,5 +1,7 @@
 package dev.vatline.gateway.console;
 
+import java.util.stream.Stream;
+
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;
@@ -23,16 +25,20 @@ final class Exposition {
         return begin(name, "summary", help);
     }
 
+    Exposition histogram(String name, String help) {
+        return begin(name, "histogram", help);
+    }
+
     /** It takes a count for each bound, and one for all that is past the last. */
-    void histogram(String name, String help, List<Long> boundsMicros, List<Long> counts, long sumMicros) {
-        begin(name, "histogram", help);
+    void addHistogram(List<Long> boundsMicros, List<Long> counts, long sumMicros, String... labels) {
         long total = 0;
         for (int bucket = 0; bucket < counts.size(); bucket++) {
             total += counts.get(bucket);
             String bound = bucket < boundsMicros.size() ? seconds(boundsMicros.get(bucket)) : "+Inf";
-            sample(name + "_bucket", Long.toString(total), "le", bound);
+            String[] all = Stream.concat(Stream.of(labels), Stream.of("le", bound)).toArray(String[]::new);
+ sample(family + "_bucket", Long.toString(total), all);
         }
-        addSummary(total, sumMicros);
+        addSummary(total, sumMicros, labels);
     }
 
     void addSummary(long count, long sumMicros, String... labels) {

@@ -95,6 +95,9 @@ public final class Monitoring {
                 .forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
         NodeMetrics.write(now, source -> grant.may(Role.OBSERVE) || grant.mayLookUp(source), out);
+        if (grant.may(Role.OBSERVE)) {
+ NodeMetrics.writeMethods(now.vitals().methods(), out);
+}
         Exporter exporter = site.exporter();
         if (exporter != null) {
             out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")

@@ -1,5 +1,7 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.node.telemetry.MethodTime;
+
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
@@ -56,6 +58,14 @@ final class NodeMetrics {
         }
     }
 
+    static void writeMethods(List<MethodTime> methods, Exposition out) {
+        out.histogram("vatline_method_duration_seconds", "From the start of a method's turn to its commit.");
+        methods.forEach(it -> out.addHistogram(
+                CommitBuckets.COARSE_BOUNDS_MICROS, it.counts(), it.micros(), "program", it.program(), "method", it.method()));
+        out.counter("vatline_method_run_seconds_total", "How long a method's turns have held their kernels.");
+        methods.forEach(it -> out.addSeconds(it.ranNanos() / 1000, "program", it.program(), "method", it.method()));
+    }
+
     private static void writeWork(Vitals vitals, Exposition out) {
         out.counter("vatline_turns_total", "Calls and continuations that have run and committed.")
                 .add(vitals.turns());
@@ -65,7 +75,7 @@ final class NodeMetrics {
                 .add(vitals.requests());
         out.histogram(
                 "vatline_commit_duration_seconds",
-                "From sealing a batch until most replicas have synced it.",
+                "From sealing a batch until most replicas have synced it.").addHistogram(
                 CommitBuckets.COARSE_BOUNDS_MICROS,
                 CommitBuckets.coarsen(vitals.commitCounts()),
                 vitals.commitMicros());

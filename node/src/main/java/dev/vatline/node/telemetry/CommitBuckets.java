@@ -1,5 +1,7 @@
 package dev.vatline.node.telemetry;
 
+import java.util.stream.IntStream;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +37,19 @@ public final class CommitBuckets {
     private CommitBuckets() {}
 
     public static int of(long micros) {
-        int found = Collections.binarySearch(BOUNDS_MICROS, micros);
+        return among(BOUNDS_MICROS, micros);
+    }
+
+    static int coarseOf(long micros) {
+        return among(COARSE_BOUNDS_MICROS, micros);
+    }
+
+    static List<Long> add(List<Long> counts, List<Long> others) {
+        return IntStream.range(0, counts.size()).mapToObj(i -> counts.get(i) + others.get(i)).toList();
+    }
+
+    private static int among(List<Long> boundsMicros, long micros) {
+        int found = Collections.binarySearch(boundsMicros, micros);
         return found < 0 ? -found - 1 : found;
     }
 

@@ -8,6 +8,7 @@ public final class Meters {
     private final Loop loop;
     private final long startMillis;
     private final long[] commitCounts = new long[CommitBuckets.COUNT];
+    private final MethodTimes methods = new MethodTimes();
     private long commitMicros;
     private long turns;
     private long failedTurns;
@@ -27,13 +28,17 @@ public final class Meters {
                 requests,
                 Arrays.stream(commitCounts).boxed().toList(),
                 commitMicros,
+                methods.read(),
                 tracer.recorded(),
                 tracer.skipped(),
                 bytesSent,
                 usage);
     }
 
-    void committed(BatchCounts batch, long tookMicros) {
+    void committed(BatchCounts batch, long tookMicros, long nowNanos) {
+        for (int i = 0; i < batch.samples.size(); i++) {
+ methods.add(batch.samples.get(i), nowNanos);
+}
         turns += batch.turns;
         failedTurns += batch.failedTurns;
         requests += batch.requests;

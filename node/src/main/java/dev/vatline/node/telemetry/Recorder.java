@@ -29,6 +29,9 @@ public final class Recorder implements Observer {
     private final Meters meters;
     private final Tracer tracer;
     private final Complaints complaints;
+    private final TurnSampler sampler = new TurnSampler();
+    private int sampledTurns;
+    private long sampledNanos;
     private BatchCounts batch = new BatchCounts();
     private BatchCounts.@Nullable Draft running;
 
@@ -59,6 +62,10 @@ public final class Recorder implements Observer {
 
     @Override
     public @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
+        sampledTurns = sampler.next();
+        if (sampledTurns > 0) {
+            sampledNanos = loop.steadyNanos();
+        }
         if (trace == null || !trace.isShallowerThan(MAX_DEPTH)) {
             running = null;
             return null;
@@ -107,6 +114,9 @@ public final class Recorder implements Observer {
         if (outcome instanceof Outcome.Failure) {
             batch.failedTurns++;
         }
+        if (sampledTurns > 0 && !Names.isHost(delivery.object())) {
+            batch.samples.add(sample(delivery, outcome));
+        }
         BatchCounts.Draft draft = running;
         if (draft != null) {
             running = null;
@@ -142,7 +152,7 @@ public final class Recorder implements Observer {
         long sealedNanos = loop.steadyNanos();
         return () -> {
             long nowNanos = loop.steadyNanos();
-            meters.committed(sealed, (nowNanos - sealedNanos) / 1_000);
+            meters.committed(sealed, (nowNanos - sealedNanos) / 1_000, nowNanos);
             for (BatchCounts.Draft draft : sealed.drafts) {
                 tracer.add(draft.end(node, kernel, nowNanos));
             }
@@ -156,6 +166,13 @@ public final class Recorder implements Observer {
         BatchCounts.Draft draft = new BatchCounts.Draft(trace, tracer.freshId(), loop);
         batch.drafts.add(draft);
         return draft;
+    }
+
+    private TurnSampler.Sample sample(Delivery delivery, Outcome outcome) {
+        long ranNanos = loop.steadyNanos() - sampledNanos;
+        String method = shorten(Values.methodOf(delivery.message()));
+        boolean succeeded = !(outcome instanceof Outcome.Failure);
+        return new TurnSampler.Sample(delivery.program(), method, succeeded, sampledTurns, sampledNanos, ranNanos);
     }
 
     private static String shorten(String name) {

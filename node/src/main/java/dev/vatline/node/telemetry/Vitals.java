@@ -1,7 +1,6 @@
 package dev.vatline.node.telemetry;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Which release a node runs, and what its kernels have committed since it started.
@@ -21,6 +20,7 @@ public record Vitals(
         long requests,
         List<Long> commitCounts,
         long commitMicros,
+        List<MethodTime> methods,
         long spans,
         long skippedSpans,
         long bytesSent,
@@ -32,10 +32,9 @@ public record Vitals(
                 turns + other.turns,
                 failedTurns + other.failedTurns,
                 requests + other.requests,
-                IntStream.range(0, commitCounts.size())
-                        .mapToObj(i -> commitCounts.get(i) + other.commitCounts.get(i))
-                        .toList(),
+                CommitBuckets.add(commitCounts, other.commitCounts),
                 commitMicros + other.commitMicros,
+                MethodTime.merge(methods, other.methods),
                 spans + other.spans,
                 skippedSpans + other.skippedSpans,
                 bytesSent + other.bytesSent,
