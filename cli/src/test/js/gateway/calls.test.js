@@ -386,3 +386,20 @@ test("references inside a refused value are released", async (t) => {
     assert.ok(inside.isDisposed, String(refusal));
   }
 });
+
+test("an error inside a value comes back as an error", async (t) => {
+  const play = fresh(session(t));
+  const { cause } = await play.echo({ cause: Object.assign(new RangeError("no such seat"), { seat: 7 }) });
+  assert.ok(cause instanceof RangeError);
+  assert.equal(cause.message, "no such seat");
+  assert.equal(Reflect.get(cause, "seat"), 7);
+
+  const lookalike = {
+    certainty: "THREW",
+    type: "a",
+    message: "b",
+    origin: "c",
+    details: "an error has no room for this",
+  };
+  assert.deepEqual({ ...(await play.echo(lookalike)) }, lookalike);
+});

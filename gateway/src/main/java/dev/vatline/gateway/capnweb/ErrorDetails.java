@@ -57,6 +57,12 @@ record ErrorDetails(String name, Map<Object, @Nullable Object> properties) {
         return new ErrorDetails(failure.type(), Map.of());
     }
 
+    /** Whether {@link #of} loses nothing of a failure's details. */
+    static boolean areWhole(Failure failure) {
+        ErrorDetails read = of(failure);
+        return json(read.name(), read.properties()).equals(failure.details());
+    }
+
     private static String json(String name, Map<?, ?> properties) {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("name", name);

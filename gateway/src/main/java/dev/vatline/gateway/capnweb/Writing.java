@@ -1,5 +1,11 @@
 package dev.vatline.gateway.capnweb;
 
+import java.util.stream.Stream;
+
+import java.util.function.UnaryOperator;
+
+import java.util.Optional;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
@@ -42,6 +48,8 @@ final class Writing {
             "toLocaleString",
             "toString",
             "valueOf");
+
+    private static final List<String> FAILURE_FIELDS = List.of("certainty", "type", "message", "origin", "details");
 
     private final ConversationSlots slots;
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(64);
@@ -120,7 +128,7 @@ final class Writing {
                 items(items, depth);
                 out.writeEndArray();
             }
-            case Map<?, ?> fields -> fields(fields, depth);
+            case Map<?, ?> fields -> failureIn(fields).ifPresentOrElse(this::error, () -> fields(fields, depth));
             // Also the caller's own objects: if it knew them for its own, its next calls would overtake those under
             // way.
             default -> {
@@ -170,6 +178,22 @@ final class Writing {
         BigDecimal written = BigDecimal.valueOf(near).stripTrailingZeros();
         int scale = Math.abs(near) < 1e21 ? Math.max(0, written.scale()) : written.scale();
         return exact.compareTo(written) == 0 && exact.scale() == scale;
+    }
+
+    /** A failure inside a value is read as a map of exactly its fields, in their order. */
+    private static Optional<Failure> failureIn(Map<?, ?> fields) {
+        int size = fields.containsKey("details") ? FAILURE_FIELDS.size() : FAILURE_FIELDS.size() - 1;
+        if (fields.size() != size
+                || !new ArrayList<>(fields.keySet()).equals(FAILURE_FIELDS.subList(0, size))
+                || !fields.values().stream().allMatch(String.class::isInstance)) {
+            return Optional.empty();
+        }
+        UnaryOperator<String> text = name -> Objects.toString(fields.get(name), "");
+        return Stream.of(Failure.Certainty.values())
+                .filter(certainty -> certainty.name().equals(text.apply("certainty")))
+                .findFirst()
+                .map(it -> new Failure(it, text.apply("type"), text.apply("message"), text.apply("origin"), text.apply("details")))
+.filter(failure -> !fields.containsKey("details") || ErrorDetails.areWhole(failure));
     }
 
     private void error(Failure failure) {
