@@ -19,3 +19,6 @@ These were compared on paper. The price is that reading asks every kernel, and t
 - A repeated request that changes nothing adds no entry. A deployment of the same jar again does.
 
 Requests that lack the right are not listed, and nor is the creation of vats, which applications do by the thousand.
+
+**Trimming.** A limit on the count would bound its size, but would let a holder erase a deed with a flood of harmless changes. So entries go by age, after ten years. Each new entry removes at most two,
+which needs no timer, and a wrong clock cannot empty the log.

@@ -7,7 +7,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Handshakes | A flood of them from strangers delays all new connections. |
-| Audit log | It is never trimmed. |
+| Audit log | It is trimmed by age alone, so it holds all the changes of ten years, however many. |
 
 ## Could stop, wait or leak
 

@@ -107,7 +107,7 @@ final class MadeUpCluster {
                         seconds,
                         commits,
                         0,
- List.of(),
+                        List.of(),
                         0,
                         0,
                         0,

@@ -1,11 +1,5 @@
 package dev.vatline.gateway.capnweb;
 
-import java.util.stream.Stream;
-
-import java.util.function.UnaryOperator;
-
-import java.util.Optional;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
@@ -18,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -192,8 +189,9 @@ final class Writing {
         return Stream.of(Failure.Certainty.values())
                 .filter(certainty -> certainty.name().equals(text.apply("certainty")))
                 .findFirst()
-                .map(it -> new Failure(it, text.apply("type"), text.apply("message"), text.apply("origin"), text.apply("details")))
-.filter(failure -> !fields.containsKey("details") || ErrorDetails.areWhole(failure));
+                .map(it -> new Failure(
+                        it, text.apply("type"), text.apply("message"), text.apply("origin"), text.apply("details")))
+                .filter(failure -> !fields.containsKey("details") || ErrorDetails.areWhole(failure));
     }
 
     private void error(Failure failure) {

@@ -1,10 +1,9 @@
 package dev.vatline.gateway.console;
 
-import java.util.stream.Stream;
-
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** Prometheus's text format. Samples belong to the family that was last begun. */
 final class Exposition {
@@ -35,8 +34,9 @@ final class Exposition {
         for (int bucket = 0; bucket < counts.size(); bucket++) {
             total += counts.get(bucket);
             String bound = bucket < boundsMicros.size() ? seconds(boundsMicros.get(bucket)) : "+Inf";
-            String[] all = Stream.concat(Stream.of(labels), Stream.of("le", bound)).toArray(String[]::new);
- sample(family + "_bucket", Long.toString(total), all);
+            String[] all =
+                    Stream.concat(Stream.of(labels), Stream.of("le", bound)).toArray(String[]::new);
+            sample(family + "_bucket", Long.toString(total), all);
         }
         addSummary(total, sumMicros, labels);
     }

@@ -96,8 +96,8 @@ public final class Monitoring {
         NodeMetrics.writeMap(now, site.node().charter().map(), out);
         NodeMetrics.write(now, source -> grant.may(Role.OBSERVE) || grant.mayLookUp(source), out);
         if (grant.may(Role.OBSERVE)) {
- NodeMetrics.writeMethods(now.vitals().methods(), out);
-}
+            NodeMetrics.writeMethods(now.vitals().methods(), out);
+        }
         Exporter exporter = site.exporter();
         if (exporter != null) {
             out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")

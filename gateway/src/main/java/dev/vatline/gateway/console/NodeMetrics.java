@@ -1,7 +1,5 @@
 package dev.vatline.gateway.console;
 
-import dev.vatline.node.telemetry.MethodTime;
-
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
@@ -11,6 +9,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.telemetry.CommitBuckets;
+import dev.vatline.node.telemetry.MethodTime;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.wire.ClusterMap;
@@ -61,7 +60,13 @@ final class NodeMetrics {
     static void writeMethods(List<MethodTime> methods, Exposition out) {
         out.histogram("vatline_method_duration_seconds", "From the start of a method's turn to its commit.");
         methods.forEach(it -> out.addHistogram(
-                CommitBuckets.COARSE_BOUNDS_MICROS, it.counts(), it.micros(), "program", it.program(), "method", it.method()));
+                CommitBuckets.COARSE_BOUNDS_MICROS,
+                it.counts(),
+                it.micros(),
+                "program",
+                it.program(),
+                "method",
+                it.method()));
         out.counter("vatline_method_run_seconds_total", "How long a method's turns have held their kernels.");
         methods.forEach(it -> out.addSeconds(it.ranNanos() / 1000, "program", it.program(), "method", it.method()));
     }
@@ -73,12 +78,11 @@ final class NodeMetrics {
                 .add(vitals.failedTurns());
         out.counter("vatline_client_requests_total", "Clients' requests that sent one or more calls.")
                 .add(vitals.requests());
-        out.histogram(
-                "vatline_commit_duration_seconds",
-                "From sealing a batch until most replicas have synced it.").addHistogram(
-                CommitBuckets.COARSE_BOUNDS_MICROS,
-                CommitBuckets.coarsen(vitals.commitCounts()),
-                vitals.commitMicros());
+        out.histogram("vatline_commit_duration_seconds", "From sealing a batch until most replicas have synced it.")
+                .addHistogram(
+                        CommitBuckets.COARSE_BOUNDS_MICROS,
+                        CommitBuckets.coarsen(vitals.commitCounts()),
+                        vitals.commitMicros());
         out.counter("vatline_spans_total", "Spans recorded.").add(vitals.spans());
         out.counter("vatline_spans_skipped_total", "Sampled turns that came too fast to be recorded.")
                 .add(vitals.skippedSpans());

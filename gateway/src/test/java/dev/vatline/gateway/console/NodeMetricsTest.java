@@ -69,7 +69,8 @@ class NodeMetricsTest {
     }
 
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
-        Vitals vitals = new Vitals("1.0", 0, 0, 0, 0, oneCommitInEachCoarseBucket(), 1_500_000, List.of(), 0, 0, 0, Usage.NONE);
+        Vitals vitals =
+                new Vitals("1.0", 0, 0, 0, 0, oneCommitInEachCoarseBucket(), 1_500_000, List.of(), 0, 0, 0, Usage.NONE);
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, false, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
         NodeMetrics.write(

@@ -26,6 +26,8 @@ public record KeeperEntries(Rows rows) {
         int number = List.of(entry.who(), entry.action(), entry.subject(), entry.detail())
                 .hashCode();
         rows.put(key(entry.timeMillis(), Integer.toUnsignedLong(number)), encode(List.of(entry)));
+        byte[] oldestKept = key(Math.max(0, entry.timeMillis() - AuditEntry.KEPT_MILLIS), 0);
+        rows.keys(key(0, 0), oldestKept, AuditEntry.EXPIRED_AT_ONCE).forEach(rows::delete);
     }
 
     public static AuditEntry entryOf(long timeMillis, String who, Amendment amendment) {

@@ -1,10 +1,9 @@
 package dev.vatline.node.telemetry;
 
-import java.util.stream.IntStream;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The buckets in which commits' times are counted. The middle of each is within 5% of every time in it. */
 public final class CommitBuckets {
@@ -45,7 +44,9 @@ public final class CommitBuckets {
     }
 
     static List<Long> add(List<Long> counts, List<Long> others) {
-        return IntStream.range(0, counts.size()).mapToObj(i -> counts.get(i) + others.get(i)).toList();
+        return IntStream.range(0, counts.size())
+                .mapToObj(i -> counts.get(i) + others.get(i))
+                .toList();
     }
 
     private static int among(List<Long> boundsMicros, long micros) {

@@ -37,8 +37,8 @@ public final class Meters {
 
     void committed(BatchCounts batch, long tookMicros, long nowNanos) {
         for (int i = 0; i < batch.samples.size(); i++) {
- methods.add(batch.samples.get(i), nowNanos);
-}
+            methods.add(batch.samples.get(i), nowNanos);
+        }
         turns += batch.turns;
         failedTurns += batch.failedTurns;
         requests += batch.requests;

@@ -22,6 +22,10 @@ public record MethodTime(String program, String method, List<Long> counts, long 
 
     private MethodTime plus(MethodTime other) {
         return new MethodTime(
-                program, method, CommitBuckets.add(counts, other.counts), micros + other.micros, ranNanos + other.ranNanos);
+                program,
+                method,
+                CommitBuckets.add(counts, other.counts),
+                micros + other.micros,
+                ranNanos + other.ranNanos);
     }
 }

@@ -19,7 +19,8 @@ final class MethodTimes {
         long ranNanos;
 
         MethodTime of(Name name) {
-            return new MethodTime(name.program, name.method, Arrays.stream(counts).boxed().toList(), micros, ranNanos);
+            return new MethodTime(
+                    name.program, name.method, Arrays.stream(counts).boxed().toList(), micros, ranNanos);
         }
     }
 
@@ -37,6 +38,8 @@ final class MethodTimes {
     }
 
     List<MethodTime> read() {
-        return byName.entrySet().stream().map(it -> it.getValue().of(it.getKey())).toList();
+        return byName.entrySet().stream()
+                .map(it -> it.getValue().of(it.getKey()))
+                .toList();
     }
 }

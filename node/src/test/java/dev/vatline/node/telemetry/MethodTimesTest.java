@@ -37,7 +37,11 @@ class MethodTimesTest {
             add("method" + method, true, 1);
         }
 
-        assertThat(times.read()).map(MethodTime::method).hasSize(MethodTimes.MOST_METHODS).contains("*").doesNotContain("madeUp");
+        assertThat(times.read())
+                .map(MethodTime::method)
+                .hasSize(MethodTimes.MOST_METHODS)
+                .contains("*")
+                .doesNotContain("madeUp");
         assertThat(times.read().stream().mapToLong(MethodTime::micros).sum()).isEqualTo(501 * 3_000);
     }
 

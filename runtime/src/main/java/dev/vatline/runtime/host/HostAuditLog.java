@@ -5,7 +5,6 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.ProgramInfo;
-import java.util.Objects;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
 record HostAuditLog(Table<Key, AuditEntry> entries) implements Steps.OfAuditLog {
@@ -16,6 +15,10 @@ record HostAuditLog(Table<Key, AuditEntry> entries) implements Steps.OfAuditLog 
     Key add(AuditEntry entry, long id) {
         Key key = new Key(entry.timeMillis(), id);
         entries.put(key, entry);
+        Key oldestKept = new Key(entry.timeMillis() - AuditEntry.KEPT_MILLIS, 0);
+        entries.read(entries.range(null, oldestKept), AuditEntry.EXPIRED_AT_ONCE)
+                .rows()
+                .forEach(row -> entries.remove(row.key()));
         return key;
     }
 
@@ -39,7 +42,7 @@ record HostAuditLog(Table<Key, AuditEntry> entries) implements Steps.OfAuditLog 
         String outcome = result.failure()
                 .map(failure -> "failed: " + failure.type() + ": " + firstLine(failure.message()))
                 .orElse(AuditEntry.DONE);
-        entries.put(key, Objects.requireNonNull(entries.get(key)).ending(outcome));
+        var _ = entries.update(key, entry -> entry == null ? null : entry.ending(outcome));
         return result;
     }
 

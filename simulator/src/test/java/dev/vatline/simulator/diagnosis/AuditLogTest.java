@@ -14,6 +14,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Quota;
 import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Incident;
@@ -40,6 +41,22 @@ class AuditLogTest {
     private static final Token ANN = new Token("ann-2", Tokens.digest(SECRET), Grant.everything("ann"));
 
     private final World world = World.plan().regions("east").start();
+
+    @Test
+    void newEntriesReplaceThoseThatAreOverTenYearsOld() {
+        for (int days : new int[] {3640, 20, 0}) {
+            try (Client client = world.clientProcess("ann" + days, "east", it -> it.onKernel(0))
+                    .client()) {
+                client.await(client.frontDesk().forgetLostKeys());
+            }
+            amend(new Amendment.Limit(new Quota("vat" + days, 1 << 20)));
+            world.skip(Duration.ofDays(days));
+        }
+
+        assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
+                .map(AuditLog.Line::subject)
+                .containsExactly("", "vat20", "", "vat0");
+    }
 
     @Test
     void forgettingLostKeysIsListed() {
