@@ -21,6 +21,16 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "One more failure would stop kernel {{ $labels.kernel }}." }
+      - alert: VatlineDiskNearlyFull
+        expr: vatline_disk_free_bytes < clamp_max(vatline_disk_size_bytes / 10, 50 * 2^30)
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The disk of {{ $labels.instance }} is nearly full. Enlarge it, or add a node." }
+      - alert: VatlineDiskFilling
+        expr: predict_linear(vatline_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "At this rate the disk of {{ $labels.instance }} is full within six hours." }
       - alert: VatlineClockWrong
         expr: abs(vatline_clock_error_seconds) > 1 or vatline_clock_agreed == 0
         for: 1m

@@ -14,3 +14,22 @@ tests:
           - exp_labels: { job: vatline, kernel: "1", severity: critical }
             exp_annotations: { summary: Kernel 1 has no leader. Run vatline status. }
       - { eval_time: 110m, alertname: VatlineKernelHasNoLeader, exp_alerts: *first }
+  # The disk of a loses a hundredth of its size each minute. That of b is as full, but huge and still.
+  - interval: 1m
+    input_series:
+      - { series: 'vatline_disk_size_bytes{instance="a"}', values: 100+0x100 }
+      - { series: 'vatline_disk_free_bytes{instance="a"}', values: 100-1x100 }
+      - { series: 'vatline_disk_size_bytes{instance="b"}', values: 10000000000000+0x100 }
+      - { series: 'vatline_disk_free_bytes{instance="b"}', values: 100000000000+0x100 }
+    alert_rule_test:
+      - { eval_time: 80m, alertname: VatlineDiskNearlyFull, exp_alerts: [] }
+      - eval_time: 80m
+        alertname: VatlineDiskFilling
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: At this rate the disk of a is full within six hours. }
+      - eval_time: 98m
+        alertname: VatlineDiskNearlyFull
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "The disk of a is nearly full. Enlarge it, or add a node." }

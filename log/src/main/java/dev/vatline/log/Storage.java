@@ -36,6 +36,11 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
                 .toList();
     }
 
+    /** The size of a replica's files. Blocks. */
+    public long bytesOf(int group) {
+        return disk.bytesOf(folderOf(group));
+    }
+
     /** Whether a replica here took part in its group under a release with an earlier format. Blocks. */
     public boolean hasRunInOldFormat() {
         for (int group : groups()) {

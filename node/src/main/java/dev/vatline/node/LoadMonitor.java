@@ -1,7 +1,9 @@
 package dev.vatline.node;
 
 import dev.vatline.kernel.BusyShare;
+import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.Speed;
@@ -18,12 +20,16 @@ final class LoadMonitor {
     private final boolean isOn;
     private final SpeedProbe probe;
     private final LoadHistory history;
+    private final Storage storage;
+    private volatile DiskReport disk = DiskReport.NONE;
+    private boolean isMeasuringDisk;
 
     /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
     LoadMonitor(NodeEnvironment machine, Shards shards, boolean isOn) {
         this.shards = shards;
         this.isOn = isOn;
         control = machine.control();
+        storage = machine.storage();
         probe = new SpeedProbe(control, machine.cpu());
         history = new LoadHistory(shards.all().size());
     }
@@ -38,12 +44,18 @@ final class LoadMonitor {
         return probe.fitness();
     }
 
+    /** As of the last period. Any thread may ask. */
+    DiskReport disk() {
+        return disk;
+    }
+
     void stop() {
         probe.stop();
     }
 
     /** Ends a period, and gives the report to {@code then} on the first loop. */
     void measure(Consumer<LoadReport> then) {
+        measureDisk();
         if (!isOn) {
             then.accept(LoadReport.NONE);
             return;
@@ -56,6 +68,14 @@ final class LoadMonitor {
                 then.accept(history.add(speed, all));
             });
         });
+    }
+
+    /** No check-in waits for this. A disk that fails shows in its replicas' reports. */
+    private void measureDisk() {
+        if (!isMeasuringDisk) {
+            isMeasuringDisk = true;
+            shards.first().loop.offload(() -> disk = DiskReport.measure(storage), _ -> isMeasuringDisk = false);
+        }
     }
 
     private static Map<Integer, BusyShare> work(NodeLoop shard) {

@@ -23,6 +23,7 @@ import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -226,7 +227,8 @@ public final class Node implements Acceptor {
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
-                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast(), pasts.mapTerm())),
+                (shard, done) ->
+                        done.accept(shard.report(time, machine.usage().get(), hasPast(), pasts.mapTerm(), load.disk())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 
@@ -386,6 +388,11 @@ public final class Node implements Acceptor {
         @Override
         public void measureLoad(Consumer<LoadReport> then) {
             load.measure(then);
+        }
+
+        @Override
+        public DiskReport disk() {
+            return load.disk();
         }
 
         @Override

@@ -17,6 +17,7 @@ import dev.vatline.node.client.LoopClients;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.map.MapLeader;
@@ -181,7 +182,7 @@ final class NodeLoop implements PeerRouter.Listener {
         }
     }
 
-    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, int mapTerm) {
+    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, int mapTerm, DiskReport disk) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
@@ -204,6 +205,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 backlogs,
                 stalled,
                 meters.read(tracer, peers.channels().bytesSent(), usage),
+                disk,
                 ClockReport.of(time, loop, replicas.drivers()),
                 new Activity(workloads, keeper == null ? List.of() : keeper.moves()),
                 new VersionReport(

@@ -166,7 +166,8 @@ public final class StatusCommand implements Callable<Integer> {
         status.waitingWork.forEach(work -> System.out.println("  " + work));
         status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));
         status.notices.stream().limit(most).forEach(notice -> System.out.println("  Note: " + notice));
-        Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS", "VERSION", "UP FOR");
+        Columns nodes =
+                new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS", "VERSION", "UP FOR", "DISK FREE");
         status.nodes.stream().limit(most).forEach(node -> {
             NodeReport report = node.report;
             nodes.add(
@@ -177,7 +178,10 @@ public final class StatusCommand implements Callable<Integer> {
                     node.leads,
                     report == null ? null : report.clients(),
                     report == null ? null : report.vitals().version(),
-                    report == null ? null : Words.time(report.vitals().uptimeMillis()));
+                    report == null ? null : Words.time(report.vitals().uptimeMillis()),
+                    report == null || !report.disk().isKnown()
+                            ? null
+                            : Words.size(report.disk().freeBytes()));
         });
         Columns kernels = new Columns(
                 "KERNEL",

@@ -14,6 +14,7 @@ import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.admin.VersionReport;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.TrustReport;
@@ -119,6 +120,7 @@ final class MadeUpCluster {
                                 0,
                                 List.of(new CertificateExpiry("node", 0, leftMillis(id))),
                                 TrustReport.NONE)),
+                DiskReport.NONE,
                 new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
                 new VersionReport(Versions.FIRST, Versions.FIRST));

@@ -8,6 +8,7 @@ import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.MethodTime;
 import dev.vatline.node.telemetry.Usage;
@@ -42,6 +43,7 @@ final class NodeMetrics {
         writeUsage(report.vitals().usage(), out);
         out.gauge("vatline_map_version", "The version of the cluster's map that this node has.")
                 .add(report.mapVersion());
+        writeDisk(report.disk(), out);
         writeClock(report.clock(), out);
         writeReplicas(report.replicas(), out);
         writeTables(report.replicas(), out);
@@ -98,6 +100,17 @@ final class NodeMetrics {
         out.gauge("vatline_resident_bytes", "The process's resident memory.").add(usage.residentBytes());
     }
 
+    private static void writeDisk(DiskReport disk, Exposition out) {
+        if (disk.isKnown()) {
+            out.gauge("vatline_disk_free_bytes", "What is free on the data folder's volume.")
+                    .add(disk.freeBytes());
+            out.gauge("vatline_disk_size_bytes", "The size of the data folder's volume.")
+                    .add(disk.totalBytes());
+            out.gauge("vatline_replica_disk_bytes", "The size of all its files.");
+            disk.replicas().forEach(stored -> out.add(stored.bytes(), "kernel", kernel(stored.group())));
+        }
+    }
+
     private static void writeClock(ClockReport clock, Exposition out) {
         out.gauge("vatline_clock_agreed", "Whether a majority of clocks have told this node the time.")
                 .add(clock.isAgreed() ? 1 : 0);
@@ -110,7 +123,7 @@ final class NodeMetrics {
 
     private static void writeReplicas(List<ReplicaReport> replicas, Exposition out) {
         out.gauge("vatline_replica_role", "The role that a replica has now.");
-        replicas.forEach(replica -> out.add(1, "kernel", kernel(replica), "role", replica.roleName()));
+        replicas.forEach(replica -> out.add(1, "kernel", kernel(replica.group()), "role", replica.roleName()));
         each(
                 replicas,
                 replica -> replica.isServing() ? 1 : 0,
@@ -132,7 +145,7 @@ final class NodeMetrics {
         Map<String, Census> censuses = new LinkedHashMap<>();
         for (ReplicaReport replica : replicas) {
             if (replica.census() != null) {
-                censuses.put(kernel(replica), replica.census());
+                censuses.put(kernel(replica.group()), replica.census());
             }
         }
         out.gauge("vatline_table_entries", "Entries in each table of a kernel that this node leads.");
@@ -183,10 +196,10 @@ final class NodeMetrics {
     }
 
     private static void each(List<ReplicaReport> replicas, ToLongFunction<ReplicaReport> value, Exposition out) {
-        replicas.forEach(replica -> out.add(value.applyAsLong(replica), "kernel", kernel(replica)));
+        replicas.forEach(replica -> out.add(value.applyAsLong(replica), "kernel", kernel(replica.group())));
     }
 
-    private static String kernel(ReplicaReport replica) {
-        return replica.group() == Charter.KEEPERS ? "map" : Integer.toString(replica.group());
+    private static String kernel(int group) {
+        return group == Charter.KEEPERS ? "map" : Integer.toString(group);
     }
 }

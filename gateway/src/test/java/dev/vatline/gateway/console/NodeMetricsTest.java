@@ -8,6 +8,7 @@ import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.VersionReport;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
@@ -68,6 +69,15 @@ class NodeMetricsTest {
                         "vatline_kernel_time_ahead_seconds{kernel=\"4\"} 2");
     }
 
+    @Test
+    void theDiskAndEachReplicasPartOfItAreInBytes() {
+        assertThat(write(List.of(), _ -> true).lines())
+                .contains(
+                        "vatline_disk_free_bytes 5",
+                        "vatline_disk_size_bytes 100",
+                        "vatline_replica_disk_bytes{kernel=\"4\"} 60");
+    }
+
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
         Vitals vitals =
                 new Vitals("1.0", 0, 0, 0, 0, oneCommitInEachCoarseBucket(), 1_500_000, List.of(), 0, 0, 0, Usage.NONE);
@@ -86,6 +96,7 @@ class NodeMetricsTest {
                         backlogs,
                         List.of(),
                         vitals,
+                        new DiskReport(5, 100, List.of(new DiskReport.Stored(4, 60))),
                         clock,
                         Activity.NONE,
                         new VersionReport(4, 4)),

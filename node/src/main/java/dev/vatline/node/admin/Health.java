@@ -266,6 +266,7 @@ public final class Health {
                         .formatted(Labels.printable(inbox.load().name()), inbox.waiting()));
         return Stream.of(
                         consequences().stream(),
+                        fullDisks(),
                         new UpgradeProgress(reports).notice().stream(),
                         new ZoneWarnings(reports).notices().stream(),
                         CertificateWarnings.notices(reports).stream(),
@@ -274,6 +275,18 @@ public final class Health {
                         unanswered(Unanswered::isSlow))
                 .flatMap(Function.identity())
                 .toList();
+    }
+
+    private Stream<String> fullDisks() {
+        List<String> full = reports.nodes().stream()
+                .filter(node -> node.disk().isNearlyFull())
+                .sorted(Comparator.comparingInt(NodeReport::node))
+                .map(node -> "%s (%d%% free)"
+                        .formatted(
+                                map.nameOf(node.node()),
+                                100 * node.disk().freeBytes() / node.disk().totalBytes()))
+                .toList();
+        return full.isEmpty() ? Stream.of() : Stream.of("these disks are nearly full: " + someOf(full));
     }
 
     /** What the faults mean for calls. */

@@ -2,6 +2,7 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ public record NodeReport(
         List<Backlog> backlogs,
         List<StalledLink> stalledLinks,
         Vitals vitals,
+        DiskReport disk,
         ClockReport clock,
         Activity activity,
         VersionReport versions) {
@@ -50,6 +52,7 @@ public record NodeReport(
                 Stream.concat(stalledLinks.stream(), other.stalledLinks.stream())
                         .toList(),
                 vitals.plus(other.vitals),
+                disk,
                 clock.plus(other.clock),
                 activity.plus(other.activity),
                 versions.plus(other.versions));

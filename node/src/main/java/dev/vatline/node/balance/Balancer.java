@@ -113,6 +113,7 @@ public final class Balancer {
                 others.stream().filter(node -> leads && seat.replicas().contains(node));
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
+                .filter(node -> table.room().allows(new Shift(seat, from, node)))
                 .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
         return Stream.concat(

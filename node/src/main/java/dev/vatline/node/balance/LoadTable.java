@@ -58,6 +58,7 @@ public final class LoadTable {
     private final Map<String, List<Integer>> usableByRegion;
     private final Measurements measurements;
     private final Set<Integer> resting;
+    private final DiskRoom room;
     private final Map<Integer, Row> rows = new LinkedHashMap<>();
     private final Map<String, Double> means = new HashMap<>();
     private final Map<String, Double> ledMeans = new HashMap<>();
@@ -71,6 +72,7 @@ public final class LoadTable {
         this.usableByRegion = usableByRegion;
         this.measurements = measurements;
         this.resting = resting;
+        room = new DiskRoom(seats, measurements);
         usableByRegion.forEach((region, nodes) -> {
             Speeds speeds = new Speeds(nodes.stream().map(measurements::of).toList());
             StepPrice price = new StepPrice(nodes.stream()
@@ -102,6 +104,12 @@ public final class LoadTable {
     public void enter(Shift shift) {
         add(shift.seat(), -1);
         add(shift.result(), 1);
+        room.add(shift.seat(), -1);
+        room.add(shift.result(), 1);
+    }
+
+    public DiskRoom room() {
+        return room;
     }
 
     /** Whether a node should be given nothing that another can take. */
@@ -120,6 +128,7 @@ public final class LoadTable {
         double after = loadAfter(gainer, shift);
         return !isResting(shift.seat())
                 && !isAvoided(shift.to())
+                && room.allows(shift)
                 && (work(shift.seat().kernel()) < LEAST_WORK || after <= FULL * mean(gainer));
     }
 

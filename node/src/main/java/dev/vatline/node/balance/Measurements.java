@@ -1,5 +1,6 @@
 package dev.vatline.node.balance;
 
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
 import java.util.HashMap;
@@ -24,7 +25,12 @@ public final class Measurements {
     final Map<Integer, LoadReport> nodes = new HashMap<>();
     final Map<Integer, Measured> kernels = new HashMap<>();
 
+    final Map<Integer, DiskReport> disks = new HashMap<>();
     private final Map<Integer, Integer> reportCounts = new HashMap<>();
+
+    public void add(int node, DiskReport disk) {
+        disks.put(node, disk);
+    }
 
     public void add(int node, LoadReport report) {
         nodes.put(node, report);

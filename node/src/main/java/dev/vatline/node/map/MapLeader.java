@@ -137,6 +137,7 @@ public final class MapLeader {
     void reported(int node, PeerMessage.CheckIn checkIn) {
 
         measurements.add(node, checkIn.load());
+        measurements.add(node, checkIn.disk());
         roll.hasRoom(node, checkIn.roomForKernels());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));

@@ -9,6 +9,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -65,6 +66,8 @@ public final class MapSync implements MapLeader.Outlet {
 
         /** Ends a period of measurement, and gives its report to {@code then} on this loop. */
         void measureLoad(Consumer<LoadReport> then);
+
+        DiskReport disk();
 
         void shed(ShedOrder order);
     }
@@ -267,7 +270,13 @@ public final class MapSync implements MapLeader.Outlet {
     private void checkIn(boolean needsProof) {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
             var report = new PeerMessage.CheckIn(
-                    pasts.reports(), pasts.begun(), pasts.filled(), needsProof, load, tuning.kernels());
+                    pasts.reports(),
+                    pasts.begun(),
+                    pasts.filled(),
+                    needsProof,
+                    load,
+                    listener.disk(),
+                    tuning.kernels());
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {

@@ -3,6 +3,7 @@ package dev.vatline.node.map;
 import dev.vatline.base.Names;
 import dev.vatline.node.balance.Balancer;
 import dev.vatline.node.balance.Decision;
+import dev.vatline.node.balance.DiskRoom;
 import dev.vatline.node.balance.LoadTable;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
+ * Takes a charter one step toward what it should be: no replica on a dead or draining node or a full disk, kernels for new nodes, and an
  * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} says, or when its kernel changes region.
  * Every move keeps to the rule of {@link Zones}.
  *
@@ -51,6 +52,7 @@ final class Planner {
     private final int[] arrivingAt;
 
     private final LoadTable loads;
+    private final DiskRoom room;
     private final List<Decision> decisions = new ArrayList<>();
 
     private Planner(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
@@ -70,6 +72,7 @@ final class Planner {
         }
         draft.liveSeats().forEach(seat -> count(seat, 1));
         loads = new LoadTable(usableByRegion, draft.liveSeats(), measurements, rests.resting(roll.nowMillis()));
+        room = loads.room();
     }
 
     /** Returns what it moved. */
@@ -81,6 +84,7 @@ final class Planner {
         planner.cross();
         planner.bringHome();
         planner.separate();
+        planner.makeRoom();
         for (Decision decision : Balancer.decide(planner.loads, planner.zones, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
@@ -229,12 +233,44 @@ final class Planner {
             if (isSteady(seat)) {
                 zones.misplaced(seat)
                         .ifPresent(from -> emptiest(
-                                        draft.regionOf(from), seat.holders(), zones.isBetterThan(from, seat))
+                                        draft.regionOf(from),
+                                        seat.holders(),
+                                        zones.isBetterThan(from, seat).and(to -> room.fits(seat, to)))
                                 .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                                 .ifPresent(to ->
                                         make(new Shift(seat, from, to), "its replicas belong in different zones")));
             }
         }
+    }
+
+    /** Takes one replica at a time off each disk that is nearly full, the largest that another node has room for. */
+    private void makeRoom() {
+        usableByRegion.forEach((region, nodes) -> {
+            if (!nodes.stream().allMatch(room::isTight)) {
+                nodes.stream().filter(room::isNearlyFull).forEach(from -> relieve(from, region));
+            }
+        });
+    }
+
+    private void relieve(int from, String region) {
+        List<Seat> held = draft.liveSeats().stream()
+                .filter(seat -> seat.holders().contains(from))
+                .toList();
+        if (held.stream().anyMatch(seat -> seat.leaving().contains(from))) {
+            return;
+        }
+        held.stream()
+                .filter(this::isSteady)
+                .sorted(Comparator.comparingLong(room::sizeOf).reversed())
+                .flatMap(seat -> emptiest(
+                        region,
+                        seat.holders(),
+                        zones.mayTakeOver(seat, from, region)
+                                .and(to -> room.fitsWell(seat, to) && arrivingAt[to] < MAX_ARRIVING))
+                        .map(to -> new Shift(seat, from, to))
+                        .stream())
+                .findFirst()
+                .ifPresent(shift -> make(shift, "its node's disk was nearly full"));
     }
 
     /** A region gets a new kernel only when it has no closed one left, so kernels never outnumber its most nodes' shares. */
@@ -269,7 +305,8 @@ final class Planner {
         List<Integer> replicas = new ArrayList<>();
         Set<Integer> crowded = leadersOnTheNextLoop();
         usable(region).stream()
-                .min(Comparator.comparing(loads::isAvoided)
+                .min(Comparator.comparing(room::isTight)
+                        .thenComparing(loads::isAvoided)
                         .thenComparing(node -> crowded.contains(node) || ledBy[node] >= draft.layout.kernelsPerNode())
                         .thenComparing(fewest(ledBy)))
                 .ifPresent(replicas::add);
@@ -426,7 +463,8 @@ final class Planner {
 
     /** The node of a region that should take a replica over. */
     private Optional<Integer> successor(Seat seat, int from, String region) {
-        return emptiest(region, seat.holders(), zones.mayTakeOver(seat, from, region));
+        return emptiest(
+                region, seat.holders(), zones.mayTakeOver(seat, from, region).and(to -> room.fits(seat, to)));
     }
 
     private Optional<Integer> emptiest(String region, List<Integer> except, Predicate<Integer> isInFitZone) {
@@ -436,9 +474,10 @@ final class Planner {
                 .min(fewest(replicasOn));
     }
 
-    /** A node that has been slow comes last, and of equal ones the least busy comes first. */
+    /** A node that is short of disk or has been slow comes last, and of equal ones the least busy comes first. */
     private Comparator<Integer> fewest(int[] counts) {
-        return Comparator.comparing(loads::isAvoided)
+        return Comparator.comparing(room::isTight)
+                .thenComparing(loads::isAvoided)
                 .thenComparingInt(node -> counts[node])
                 .thenComparingDouble(loads::load);
     }

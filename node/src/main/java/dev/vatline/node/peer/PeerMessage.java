@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
 import dev.vatline.log.raft.Permit;
 import dev.vatline.node.charter.Difference;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -244,7 +245,13 @@ public sealed interface PeerMessage {
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
      */
     record CheckIn(
-            List<Progress> led, byte[] begun, byte[] filled, boolean needsProof, LoadReport load, int roomForKernels)
+            List<Progress> led,
+            byte[] begun,
+            byte[] filled,
+            boolean needsProof,
+            LoadReport load,
+            DiskReport disk,
+            int roomForKernels)
             implements OfMap {}
 
     /**

@@ -48,14 +48,18 @@ public interface Disk {
 
     void sync();
 
-    /** The size of all the files within it. Nothing may be changing them. */
-    long usedBytes();
+    /** The size of a file, or of all that a folder holds. Whatever is absent, or is deleted meanwhile, counts as nothing. */
+    long bytesOf(String name);
+
+    default long usedBytes() {
+        return list().stream().mapToLong(this::bytesOf).sum();
+    }
+
+    /** The size of its volume, or zero if that is not known. */
+    long totalBytes();
 
     /** How much more can be written to its volume. */
     long freeBytes();
-
-    /** The size of its volume. */
-    long totalBytes();
 
     /** Durably gives a file new contents. After a crash it has all of the old or all of the new. */
     default void replace(String name, byte[] bytes) {

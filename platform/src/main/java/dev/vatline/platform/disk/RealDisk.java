@@ -92,12 +92,15 @@ public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
     }
 
     @Override
-    public long usedBytes() {
-        return call(path, "measure", () -> {
-            try (Stream<Path> files = Files.walk(path).filter(Files::isRegularFile)) {
-                return files.mapToLong(file -> file.toFile().length()).sum();
-            }
-        });
+    public long bytesOf(String name) {
+        return bytesOf(path.resolve(name).toFile());
+    }
+
+    private static long bytesOf(java.io.File file) {
+        java.io.File[] within = file.listFiles();
+        return within == null
+                ? file.length()
+                : Stream.of(within).mapToLong(RealDisk::bytesOf).sum();
     }
 
     @Override

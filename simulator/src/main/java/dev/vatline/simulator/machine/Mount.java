@@ -101,8 +101,9 @@ final class Mount implements Disk {
     }
 
     @Override
-    public long usedBytes() {
-        return folder.bytes();
+    public long bytesOf(String name) {
+        Inode inode = folder.get(name);
+        return inode == null ? 0 : inode.bytes();
     }
 
     @Override

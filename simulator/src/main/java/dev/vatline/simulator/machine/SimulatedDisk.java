@@ -30,6 +30,7 @@ public final class SimulatedDisk {
     private long leastSyncNanos = 200_000;
     private long mostSyncNanos = 1_000_000;
     private long syncDelayNanos;
+    private long othersBytes;
     private long capacityBytes = UNLIMITED;
     private @Nullable Written lastLogWrite;
     private boolean failingUnlinks;
@@ -107,6 +108,12 @@ public final class SimulatedDisk {
         capacityBytes = usedBytes() + bytes;
     }
 
+    /** Puts it on a volume of which other programs use a part, until {@code setFull(false)}. */
+    public void shareVolume(long totalBytes, long usedByOthers) {
+        othersBytes = usedByOthers;
+        capacityBytes = totalBytes - usedByOthers;
+    }
+
     /** While this is set, half of all attempts to delete a file fail. */
     public void failUnlinks(boolean failing) {
         failingUnlinks = failing;
@@ -160,7 +167,7 @@ public final class SimulatedDisk {
     }
 
     long totalBytes() {
-        return capacityBytes;
+        return capacityBytes == UNLIMITED ? UNLIMITED : othersBytes + Math.max(capacityBytes, usedBytes());
     }
 
     long freeBytes() {

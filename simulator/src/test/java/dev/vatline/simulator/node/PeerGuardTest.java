@@ -2,6 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.peer.Incarnation;
 import dev.vatline.node.peer.Lane;
@@ -76,7 +77,8 @@ class PeerGuardTest {
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
         assertRefused(
                 "west-0",
-                new PeerMessage.CheckIn(List.of(), new byte[0], new byte[0], false, LoadReport.NONE, 1),
+                new PeerMessage.CheckIn(
+                        List.of(), new byte[0], new byte[0], false, LoadReport.NONE, DiskReport.NONE, 1),
                 "not a hello");
     }
 

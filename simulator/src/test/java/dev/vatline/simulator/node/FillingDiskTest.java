@@ -1,0 +1,80 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Replicas leave a disk that is nearly full, and go to none that is. */
+class FillingDiskTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(30);
+    private static final long VOLUME_BYTES = 100L << 30;
+
+    private final World world = World.plan().regions("east").nodesPerRegion(5).start();
+    private final Operator operator = new Operator(world, "east");
+    private final List<SimulatedNode> nodes = world.nodes();
+
+    @Test
+    void aKernelOutlivesTwoDisksThatFillUp() {
+        Client client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        Tally tally = client.await(Traffic.create(client, "tally", 0));
+        assertThat(client.await(tally.count(1))).isEqualTo(1);
+
+        fill(95, nodes.subList(0, 2));
+        assertThat(operator.health().notices())
+                .contains("these disks are nearly full: east-0 (4% free), east-1 (4% free)");
+        nodes.subList(0, 2).forEach(node -> node.fillDisk(true));
+
+        assertThat(List.of(replicasOn(0), replicasOn(1))).containsOnly(0L);
+        assertThat(client.await(tally.count(2))).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeGetsReplicasBackOnlyOnceItHasPlentyOfRoom() {
+        fill(95, nodes.subList(0, 1));
+        fill(85, nodes.subList(0, 1));
+        assertThat(replicasOn(0)).isZero();
+
+        fill(70, nodes.subList(0, 1));
+        assertThat(replicasOn(0)).isEqualTo(3);
+    }
+
+    @Test
+    void nothingMovesIfAllAreNearlyFullButANodeCanStillBeDrained() {
+        fill(85, nodes);
+        long version = world.map().version();
+        fill(95, nodes);
+        assertThat(world.map().version()).isEqualTo(version);
+
+        operator.amend(new Amendment.Drain("east-4"));
+        operator.await(reports -> reports.map().hasRemoved("east-4"));
+    }
+
+    @Test
+    void aDeadNodesReplicasAreNotRebuiltWhereTheyDoNotFit() {
+        fill(95, nodes.subList(0, 2));
+        nodes.get(0).leaveRoom(100);
+        nodes.get(4).destroy();
+        world.run(A_WHILE.multipliedBy(4));
+
+        assertThat(List.of(replicasOn(0), replicasOn(4))).containsOnly(0L);
+    }
+
+    private void fill(int percent, List<SimulatedNode> some) {
+        some.forEach(node -> node.disk().shareVolume(VOLUME_BYTES, VOLUME_BYTES / 100 * percent));
+        world.run(A_WHILE);
+    }
+
+    private long replicasOn(int node) {
+        return nodes.get(2).charter().seats().stream()
+                .filter(seat -> seat.holders().contains(node))
+                .count();
+    }
+}
