@@ -23,7 +23,8 @@ In the map. In the vat's row it would have to follow moves, and could not cover 
 Reading the counters in each turn would add a lookup, and finding its true growth would read every row that it replaces. So a vat in memory has an allowance of up to 64 KiB,
 from which each turn subtracts what it writes. The counters and the disk are read only when that is used up, and old rows only at the limit. `PeakCostTest` passes unchanged.
 
-Objects and steps are counted when their batch is sealed, so a vat can pass its quota by one batch. Large tables are estimated from one row in 16, and keys are not counted.
+Objects and steps are counted when their batch is sealed, so a vat can pass its quota by one batch. New references do not draw on the allowance either: on real nodes, a vat of small objects reached 96 KiB under a quota of 64 KiB.
+Large tables are estimated from one row in 16, and keys are not counted.
 
 ## What a full vat does
 
