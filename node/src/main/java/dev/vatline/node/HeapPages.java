@@ -9,7 +9,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -23,7 +22,7 @@ final class HeapPages {
     private static final Pattern ANONYMOUS = Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *$");
 
     /** Of a node's mappings, only the heap is usually so large. */
-    private static final long LEAST_BYTES = 256 << 20;
+    static final long LEAST_BYTES = 256 << 20;
 
     /** Other threads cannot map memory during a step. */
     private static final long STEP_BYTES = 2 << 20;
@@ -33,16 +32,10 @@ final class HeapPages {
 
     private HeapPages() {}
 
-    /** Returns only if it cannot, as on other systems. */
+    /** Takes seconds, and does nothing on other systems. */
     static void supplyAhead() {
         try {
-            for (long supplied = LEAST_BYTES; ; ) {
-                Thread.sleep(Duration.ofSeconds(1));
-                if (Runtime.getRuntime().totalMemory() > supplied) {
-                    supplied = Runtime.getRuntime().totalMemory();
-                    supply();
-                }
-            }
+            supply();
         } catch (Throwable e) {
             LoggerFactory.getLogger(HeapPages.class).debug("The heap's pages will come as they are touched", e);
         }

@@ -17,7 +17,7 @@ final class IdleHeap {
     /** A node that has allocated more has had work, and might take long to collect. */
     private static final long STARTING_BYTES = 128 << 20;
 
-    private static final String LEAST_FREE = "MinHeapFreeRatio";
+    static final String LEAST_FREE = "MinHeapFreeRatio";
     private static final String MOST_FREE = "MaxHeapFreeRatio";
 
     private IdleHeap() {}

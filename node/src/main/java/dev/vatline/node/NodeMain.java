@@ -45,10 +45,7 @@ public final class NodeMain {
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
             process.node().whenDisplaced(why -> over.complete(Optional.of(why)));
             trial.require();
-            Thread.ofPlatform().name("vatline-heap").daemon().start(() -> {
-                IdleHeap.keepSmall();
-                HeapPages.supplyAhead();
-            });
+            Thread.ofPlatform().name("vatline-upkeep").daemon().start(JvmUpkeep::run);
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);

@@ -32,6 +32,11 @@ public interface Loop {
         offload(work, then);
     }
 
+    /** As {@link #offload}, for long work that no call waits for. Its thread may get less of a core than others do. */
+    default void offloadChore(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        offload(work, then);
+    }
+
     /**
      * For this long, packets and timers may wait {@code napNanos} for each other, and share one waking of the thread.
      * Tasks and {@linkplain Connection#markUrgent urgent} connections do not wait.

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskScope extends OpenFiles {
 
+    private interface Way {
+        void offload(Runnable work, Consumer<@Nullable RuntimeException> then);
+    }
+
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
     private int working;
@@ -56,25 +60,34 @@ public final class DiskScope extends OpenFiles {
 
     /** Runs blocking work away from the loop, and then {@code then} with its result. */
     public <T> void compute(Supplier<T> work, Consumer<T> then) {
-        compute(false, work, then);
+        compute(loop::offload, work, then);
+    }
+
+    /** As {@link #compute}, with {@link Loop#offloadChore}. */
+    public <T> void computeChore(Supplier<T> work, Consumer<T> then) {
+        compute(loop::offloadChore, work, then);
     }
 
     /** @param isBrief whether to use {@link Loop#offloadUnlessIdle} */
     <T> void compute(boolean isBrief, Supplier<T> work, Consumer<T> then) {
+        compute(isBrief ? loop::offloadUnlessIdle : loop::offload, work, then);
+    }
+
+    private <T> void compute(Way way, Supplier<T> work, Consumer<T> then) {
         AtomicReference<T> result = new AtomicReference<>();
-        offload(isBrief, () -> result.set(work.get()), () -> then.accept(Objects.requireNonNull(result.get())));
+        offload(way, () -> result.set(work.get()), () -> then.accept(Objects.requireNonNull(result.get())));
     }
 
     public void offload(Runnable work, Runnable then) {
-        offload(false, work, then);
+        offload(loop::offload, work, then);
     }
 
-    private void offload(boolean isBrief, Runnable work, Runnable then) {
+    private void offload(Way way, Runnable work, Runnable then) {
         if (ended) {
             return;
         }
         working++;
-        Consumer<@Nullable RuntimeException> done = failure -> {
+        way.offload(work, failure -> {
             working--;
             if (ended) {
                 closeWhenIdle();
@@ -85,12 +98,7 @@ public final class DiskScope extends OpenFiles {
                     throw failure;
                 });
             }
-        };
-        if (isBrief) {
-            loop.offloadUnlessIdle(work, done);
-        } else {
-            loop.offload(work, done);
-        }
+        });
     }
 
     public void fail(RuntimeException failure) {

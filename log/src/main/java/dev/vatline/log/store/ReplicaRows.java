@@ -166,7 +166,7 @@ public final class ReplicaRows {
         }
         isSaving = true;
         SavedRows before = saved;
-        scope.compute(() -> save(saving, before), after -> {
+        scope.computeChore(() -> save(saving, before), after -> {
             pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
             isViewed = false;
             saved = after;

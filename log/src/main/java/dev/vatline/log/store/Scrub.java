@@ -34,7 +34,7 @@ public final class Scrub {
         }
         isReading = true;
         byte[] from = nextKey;
-        scope.compute(() -> read(checkpoint, from), next -> {
+        scope.computeChore(() -> read(checkpoint, from), next -> {
             isReading = false;
             nextKey = next;
             dueNanos = scope.nowNanos() + (next.length == 0 ? ROUND_NANOS : PAUSE_NANOS);

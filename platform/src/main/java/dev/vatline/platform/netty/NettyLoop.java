@@ -1,6 +1,7 @@
 package dev.vatline.platform.netty;
 
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.LowPriority;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final ExecutorService BLOCKING =
             Executors.newCachedThreadPool(new DefaultThreadFactory("vatline-blocking", true));
+    private static final ExecutorService CHORES = Executors.newCachedThreadPool(
+            body -> Thread.ofPlatform().name("vatline-chore").daemon().unstarted(() -> {
+                LowPriority.forThisThread();
+                body.run();
+            }));
 
     /** For large packets from clients, for very large ones from clients, and for very large ones from nodes. */
     final LargePacketQueue largeIntake = new LargePacketQueue(this);
@@ -81,6 +87,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 runBlocking(timed, then);
             }
         });
+    }
+
+    @Override
+    public void offloadChore(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        CHORES.execute(() -> runBlocking(work, then));
     }
 
     private void runBlocking(Runnable work, Consumer<@Nullable RuntimeException> then) {
