@@ -28,6 +28,8 @@ test("a trace says which nodes it lacks", async (t) => {
   await signIn(page);
   await page.getByText("silent or have restarted since: asia-1, asia-2.").waitFor();
   await page.locator(".summary").getByText("At least").waitFor();
+  assert.match(String(await page.locator("#trace .note").first().textContent()), /asia-1, asia-2/);
+  await page.locator("#traces option", { hasText: "without any of 2 silent nodes" }).waitFor({ state: "attached" });
 });
 
 test("it finds a stuck promise, and says why it waits", async (t) => {

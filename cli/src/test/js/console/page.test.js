@@ -97,6 +97,33 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   await page.getByLabel("A token").waitFor();
 });
 
+test("the list of traces goes on updating while it has the focus", async (t) => {
+  const page = await openConsole(t);
+  const listed = { id: TRACE, vat: "one", method: "go", startMillis: 0, tookMicros: 9e7, whole: true, waiting: false };
+  await page.route("**/api/traces", (route) => route.fulfill({ json: { traces: [listed], silent: [] } }));
+  await signIn(page);
+  await page.locator("#traces option", { hasText: "one.go · 1.5 min" }).waitFor({ state: "attached" });
+  await page.getByLabel("Recent traces").focus();
+  listed.vat = "two";
+  await page.locator("#traces option", { hasText: "two.go" }).waitFor({ state: "attached" });
+});
+
+test("a promise that is not among the oldest can be reached", async (t) => {
+  const page = await openConsole(t);
+  const old = { promise: "p1.1", ageMillis: 172_800_000, queuedBytes: 0, waitsFor: "a call", holder: null };
+  const found = { promises: [old], hasMore: true, parked: { oldest: [], total: 0 }, silentKernels: [] };
+  await page.route("**/api/waiting", (route) => route.fulfill({ json: found }));
+  await signIn(page);
+  await page.getByRole("button", { name: "Find the oldest promises" }).click();
+  await page.getByRole("cell", { name: "2 d", exact: true }).waitFor();
+  const answer = page.waitForResponse("**/api/waiting?more=true");
+  const more = page.getByRole("button", { name: "Show younger promises too" });
+  await more.click();
+  assert.equal((await (await answer).json()).hasMore, false);
+  await page.getByText("As it was at").waitFor();
+  assert.equal(await more.count(), 0);
+});
+
 test("a caller's words stay text", async (t) => {
   const trace = "1".repeat(32);
   await traced(trace)

@@ -28,6 +28,9 @@ final class Traces {
     record Listed(
             String id, String vat, String method, long startMillis, long tookMicros, boolean whole, boolean waiting) {}
 
+    /** The latest traces, and the nodes that did not say which they have. */
+    record Listing(List<Listed> traces, List<String> silent) {}
+
     /** A timeline, and whether more may be added to it. */
     record Drawn(Timeline timeline, boolean waiting) {}
 
@@ -46,10 +49,12 @@ final class Traces {
     private HttpReply list(AdminReply reply) {
         AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
         Set<TraceId> unfinished = unfinished(all);
-        return Answers.json(TraceSpan.byTrace(all.spans().stream())
-                .map(spans -> listed(spans, all, unfinished))
-                .toList()
-                .reversed());
+        return Answers.json(new Listing(
+                TraceSpan.byTrace(all.spans().stream())
+                        .map(spans -> listed(spans, all, unfinished))
+                        .toList()
+                        .reversed(),
+                unheard(all, Long.MAX_VALUE)));
     }
 
     CompletionStage<HttpReply> draw(Request request) {
@@ -116,7 +121,7 @@ final class Traces {
                 call.method(),
                 request.startMicros() / 1_000,
                 endMicros - request.startMicros(),
-                all.unheard(node.charter().map(), request.startMicros()).isEmpty(),
+                unheard(all, request.startMicros()).isEmpty(),
                 unfinished.contains(request.trace()));
     }
 
@@ -128,11 +133,14 @@ final class Traces {
                     "NoSuchTrace",
                     "No node has a span of that trace. It was not sampled, newer spans have replaced it, or its nodes are down.");
         }
-        ClusterMap map = node.charter().map();
-        List<String> unheard = reply.unheard(map, spans.getFirst().startMicros()).stream()
+        return Timeline.of(
+                spans, node.charter().map(), unheard(reply, spans.getFirst().startMicros()));
+    }
+
+    private List<String> unheard(AdminReply.Spans reply, long startMicros) {
+        return reply.unheard(node.charter().map(), startMicros).stream()
                 .map(ClusterMap.Member::name)
                 .toList();
-        return Timeline.of(spans, map, unheard);
     }
 
     private Timeline withFloor(Timeline timeline) {

@@ -21,9 +21,10 @@ import java.util.function.Function;
 /** The console's diagnoses: the oldest promises, the parked turns, and why one promise waits. They read rows, so they run only when asked. */
 final class WaitingWork {
     private static final int LISTED = 20;
+    private static final int LISTED_ON_REQUEST = 1_000;
     private static final int AT_ONCE = 2;
 
-    record Found(List<Promises.Row> promises, Incidents.Listing parked, List<Integer> silentKernels) {}
+    record Found(List<Promises.Row> promises, boolean hasMore, Incidents.Listing parked, List<Integer> silentKernels) {}
 
     private final Administration cluster;
     private final Semaphore running = new Semaphore(AT_ONCE);
@@ -33,10 +34,16 @@ final class WaitingWork {
     }
 
     CompletionStage<HttpReply> list(Request request) {
-        return diagnose(probe -> new Found(
-                Promises.list(probe, Query.Sieve.OLDEST, LISTED).promises(),
-                new Incidents(probe, Space.PARKED_TURNS, null, null).list(LISTED),
-                probe.silentKernels()));
+        int limit = request.parameter("more") == null ? LISTED : LISTED_ON_REQUEST;
+        return diagnose(probe -> {
+            List<Promises.Row> oldest =
+                    Promises.list(probe, Query.Sieve.OLDEST, limit + 1).promises();
+            return new Found(
+                    oldest.stream().limit(limit).toList(),
+                    oldest.size() > limit,
+                    new Incidents(probe, Space.PARKED_TURNS, null, null).list(LISTED),
+                    probe.silentKernels());
+        });
     }
 
     CompletionStage<HttpReply> why(Request request) {

@@ -2,6 +2,7 @@
 
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const SHORT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const UNITS = Object.entries({ d: 86_400e6, h: 3600e6, min: 60e6, s: 1e6 });
 
 /** @param {number} value */
 export function count(value) {
@@ -13,7 +14,8 @@ export function time(micros) {
   if (Number.isNaN(micros)) {
     return "–";
   }
-  return Math.abs(micros) < 1e6 ? `${SHORT.format(micros / 1e3)} ms` : `${SHORT.format(micros / 1e6)} s`;
+  const [unit, size] = UNITS.find(([, least]) => Math.abs(micros) >= least) ?? ["ms", 1e3];
+  return `${SHORT.format(micros / size)} ${unit}`;
 }
 
 /** @param {number} size */

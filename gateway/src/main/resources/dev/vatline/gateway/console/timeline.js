@@ -61,11 +61,12 @@ export function drawTimeline(timeline, isWaiting) {
       html("strong", { class: "good" }, Number.isNaN(floor) ? "not measured" : time(floor)),
       `${ratio} · ${counted(steps.length, "span")} on ${counted(lanes.length, "machine")}`,
     ),
-    ...(timeline.partial
-      ? [note("This is only a part of the trace: it is too long, or its start is no longer kept.")]
-      : []),
+    ...(timeline.unheard.length > 0
+      ? [note(unheardOf(timeline.unheard))]
+      : timeline.partial
+        ? [note("This is only a part of the trace: it is too long, or its start is no longer kept.")]
+        : []),
     ...(Number.isNaN(floor) ? [] : [note("The floor is that of the network as it is now.")]),
-    ...(timeline.unheard.length > 0 ? [note(unheardOf(timeline.unheard))] : []),
     html("div", { class: "wide" }, picture),
     html(
       "details",

@@ -1,10 +1,11 @@
 /** @import {Listed, Timeline} from "./api.js" */
 import { ask, describe } from "./api.js";
 import { find, html, note } from "./dom.js";
-import { time } from "./format.js";
+import { counted, time } from "./format.js";
 import { drawTimeline } from "./timeline.js";
 
 const REDRAW_MILLIS = 3000;
+const OPEN = CSS.supports("selector(:open)") ? ":open" : ":focus";
 
 let drawings = 0;
 
@@ -40,11 +41,11 @@ function open(id) {
 }
 
 export async function listTraces() {
-  /** @type {Listed[]} */
-  const traces = await ask("traces");
+  /** @type {{traces: Listed[], silent: string[]}} */
+  const { traces, silent } = await ask("traces");
   const list = find("#traces");
   // A list that changed while it was open would have the wrong one chosen.
-  if (!list.matches(":focus")) {
+  if (!list.matches(OPEN)) {
     const options = traces.map(({ id, vat, method, startMillis, tookMicros, whole, waiting }) =>
       html(
         "option",
@@ -52,7 +53,8 @@ export async function listTraces() {
         `${vat}.${method} · ${waiting ? "still waiting" : `${whole ? "" : "at least "}${time(tookMicros)}`} · ${new Date(startMillis).toLocaleTimeString()}`,
       ),
     );
-    const prompt = traces.length === 0 ? "No traces yet" : "Recent traces";
+    const lack = silent.length === 0 ? "" : `, without any of ${counted(silent.length, "silent node")}`;
+    const prompt = traces.length === 0 && lack === "" ? "No traces yet" : `Recent traces${lack}`;
     list.replaceChildren(html("option", { value: "", disabled: "" }, prompt), ...options);
     list.value = traces.find(({ id }) => location.hash === `#${id}`)?.id ?? "";
   }

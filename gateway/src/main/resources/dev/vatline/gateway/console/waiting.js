@@ -4,7 +4,7 @@ import { bytes, count, time } from "./format.js";
 
 /** @typedef {{promise: string, ageMillis: number, queuedBytes: number, waitsFor: string, holder: string | null}} Old */
 /** @typedef {{id: string, timeMillis: number, vat: string, origin: string, type: string, message: string, waiting: number}} Parked */
-/** @typedef {{promises: Old[], parked: {oldest: Parked[], total: number}, silentKernels: number[]}} Found */
+/** @typedef {{promises: Old[], hasMore: boolean, parked: {oldest: Parked[], total: number}, silentKernels: number[]}} Found */
 /** @typedef {{depth: number, text: string, waitedMillis: number | null}} Wait */
 /** @typedef {{promise: string, state: keyof typeof STATES, waits: Wait[], silentKernels: number[]}} Explanation */
 
@@ -47,8 +47,21 @@ function silence(kernels) {
   return kernels.length === 0 ? [] : [note(`This is incomplete. Kernels that did not answer: ${kernels.join(", ")}.`)];
 }
 
-/** @param {Found} found */
-function list({ promises, parked, silentKernels }) {
+function offerMore() {
+  const button = html("button", { type: "button" }, "Show younger promises too");
+  button.addEventListener("click", () =>
+    load("#waiting", "waiting?more=true", (/** @type {Found} */ found) =>
+      list(found, note("There are younger promises too. `vatline promises --limit` lists up to 10,000.")),
+    ),
+  );
+  return button;
+}
+
+/**
+ * @param {Found} found
+ * @param {Element} ifMore What follows a list that lacks some promises.
+ */
+function list({ promises, hasMore, parked, silentKernels }, ifMore = offerMore()) {
   const oldest = table(
     [
       { title: "Promise", value: (old) => old.promise },
@@ -79,6 +92,7 @@ function list({ promises, parked, silentKernels }) {
   return [
     ...silence(silentKernels),
     promises.length === 0 ? note(`No promise is waiting${where}.`) : oldest,
+    ...(hasMore ? [ifMore] : []),
     note(parked.total === 0 ? `No turn is parked${where}.` : `Parked turns${where}: ${count(parked.total)}.`),
     ...(parked.total === 0 ? [] : [turns]),
   ];

@@ -42,7 +42,10 @@ public final class Meters {
         turns += batch.turns;
         failedTurns += batch.failedTurns;
         requests += batch.requests;
-        commitCounts[CommitBuckets.of(tookMicros)]++;
-        commitMicros += tookMicros;
+        // A batch that only answered an operator's question wrote nothing, and so took no time.
+        if (batch.turns + batch.requests > 0) {
+            commitCounts[CommitBuckets.of(tookMicros)]++;
+            commitMicros += tookMicros;
+        }
     }
 }
