@@ -34,8 +34,8 @@ and resolves the old result to the new one. The watcher travels inside the call,
 tail call is the same operation, and **Relay** does both. A forwarder never shortens. A call that goes on to an object or a
 resolved place in the same kernel keeps the result place that it has.
 
-**Convoys.** Every call of a pipeline is forwarded again at each hop, so only 64 messages follow a call that is on its way
-to an object. The next call follows too, but its result's place *halts*: it keeps the calls behind it, and watches for its own
+**Convoys.** Every call of a pipeline is forwarded again at each hop, so only a [limited convoy](convoys.md) follows a call that is on its way
+to an object. The place that the next call comes to *halts*: it keeps its calls, and watches for its own
 value. They then leave as the next convoy, which costs one more one-way delay. A place that has heard nothing in ten seconds
 forwards after all, because that is how a call that waits for itself is found.
 

@@ -1,7 +1,9 @@
 package dev.vatline.kernel;
 
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.vatline.kernel.rig.Wording.errorOf;
-import static dev.vatline.kernel.rig.Wording.value;
+import static dev.vatline.kernel.rig.Wording.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -27,6 +29,7 @@ class DeepPipelinesTest {
     private final long bob = script.vat("bob", 1);
     private final long cy = script.vat("cy", 2);
     private final List<Integer> ran = new ArrayList<>();
+    private IntUnaryOperator messageBytes = _ -> 16;
     private long mostPlaces;
 
     DeepPipelinesTest() {
@@ -57,6 +60,56 @@ class DeepPipelinesTest {
         long deep = bytesOfRing(1536, false);
 
         assertThat(deep).as("for six times the depth").isLessThan(7 * shallow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000,true", "3000,false", "100000,true", "100000,false"})
+    void aChainMovesEachLargeArgumentOnlyAFewTimes(int bytes, boolean isFolded) {
+        messageBytes = _ -> bytes;
+        script.settle();
+        long bytesBefore = script.rig.network.bytes();
+
+        client.await(send(bob, 40, this::ring, isFolded));
+
+        assertThat(ran).isEqualTo(IntStream.range(0, 40).boxed().toList());
+        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(5L * 40 * bytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLargeArgumentAtTheEndOfASmallChainWaitsForItsAddress(boolean isFolded) {
+        messageBytes = hop -> hop == 39 ? 1_000_000 : 16;
+        script.settle();
+        long bytesBefore = script.rig.network.bytes();
+
+        client.await(send(bob, 40, this::ring, isFolded));
+
+        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(2_500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tenHopsWithSmallArgumentsTakeElevenDelays(boolean isFolded) {
+        messageBytes = _ -> 1_500;
+        script.settle();
+        long startMillis = script.rig.clock.wallMillis();
+
+        client.await(send(bob, 10, this::ring, isFolded));
+
+        assertThat((script.rig.clock.wallMillis() - startMillis) / HOP_MILLIS).isEqualTo(11);
+    }
+
+    @Test
+    void aLargeCallKeepsItsTurnAmongSmallOnesOnTheSameResult() {
+        long last = send(bob, 20, this::ring, true);
+        client.tell(last, "before");
+        client.call(last, padded("large" + " ".repeat(24), 10_000));
+        client.tell(last, "after");
+
+        client.tell(client.await(last).references()[0], "direct");
+        script.settle();
+
+        assertThat(script.seen).containsExactly("before", "large", "after", "direct");
     }
 
     @Test
@@ -137,7 +190,7 @@ class DeepPipelinesTest {
         long target = first;
         for (int hop = 0; hop < depth; hop++) {
             long result = client.line.fresh(Names.Kind.PROMISE);
-            acts.add(new Act.Send(target, value("hop " + hop, next.applyAsLong(hop)), result));
+            acts.add(new Act.Send(target, padded("hop " + hop + " ", messageBytes.applyAsInt(hop), next.applyAsLong(hop)), result));
             if (!isFolded || hop == depth - 1) {
                 acts.add(new Act.Keep(result));
             }

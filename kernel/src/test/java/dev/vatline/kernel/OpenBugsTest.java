@@ -26,25 +26,6 @@ class OpenBugsTest {
     private final long bob = script.vat("bob", 2);
     private int sends;
 
-    @Test
-    @ExpectedToFail("a chain's later calls travel with every hop, whatever their size")
-    void aChainMovesEachLargeArgumentOnlyAFewTimes() {
-        int hops = 40;
-        int argumentBytes = 3_000;
-        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
-        script.on("next", play -> play.returns(play.delivery.state().references()[0]));
-        client.ask(ann, "keep", bob);
-        client.ask(bob, "keep", ann);
-        long bytesBefore = script.rig.network.bytes();
-        long result = ann;
-        for (int hop = 0; hop < hops; hop++) {
-            result = client.call(result, padded("next ", argumentBytes));
-        }
-        client.await(result);
-
-        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(5L * hops * argumentBytes);
-    }
-
     /** The control for the next two. */
     @Test
     void aVatThatSendsFromOneObjectIsSlowedBeforeItIsCut() {

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** A message on its way, with a copy of each reference that it mentions, directly or through a settled promise. */
 public record Parcel(Value value, List<Copy> copies) {
-    long sizeBytes() {
+    public long sizeBytes() {
         return Long.BYTES + value.sizeBytes() + Copy.sizeBytes(copies);
     }
 

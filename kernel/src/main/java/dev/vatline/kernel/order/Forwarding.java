@@ -41,6 +41,7 @@ public record Forwarding(
             return;
         }
         if (!place.isResolved()) {
+            place.isScheduled = false;
             places.endHalt(promise, place);
             return;
         }
@@ -54,10 +55,10 @@ public record Forwarding(
             return;
         }
         for (int steps = 0;
-                !(place.held.isEmpty() && place.watchers.isEmpty()) && (steps == 0 || !slice.isOver(steps));
+                place.isResolved() && !(place.held.isEmpty() && place.watchers.isEmpty()) && (steps == 0 || !slice.isOver(steps));
                 steps++) {
             if (!place.held.isEmpty()) {
-                forward(promise, place, places.takeHeld(promise, place));
+                forwardHeld(promise, place);
             } else {
                 forward(promise, place, Objects.requireNonNull(places.watchers.pop(place.watchers)));
             }
@@ -105,6 +106,9 @@ public record Forwarding(
             forward(close.target(), place, close);
         } else if (isCancelled) {
             places.probe(place);
+        } else if (place.halt != null) {
+            // Its watch went on before the halt.
+            places.cancelBeyondHalt(place, close.ticket(), pass(close.target(), place, close.via()));
         } else if (Names.isPromise(close.ticket())) {
             // This is the maker's own watcher, which is still inside the call.
             place.cancelledTicket = close.ticket();
@@ -130,15 +134,27 @@ public record Forwarding(
 
     /** While a resolved place is draining, each arrival pushes one frame out, so that a stream cannot outrun it. */
     private void enqueue(long promise, Place place, Frame frame) {
-        if (place.isResolved() && place.held.isEmpty()) {
+        if (place.isResolved() && place.held.isEmpty() && !halts(place, frame)) {
             forward(promise, place, frame);
         } else {
             places.hold(promise, place, frame);
             if (place.isResolved()) {
-                forward(promise, place, places.takeHeld(promise, place));
+                forwardHeld(promise, place);
             }
         }
         places.tend(promise, place);
+    }
+
+    private void forwardHeld(long promise, Place place) {
+        if (place.convoy != Convoys.NONE && halts(place, places.firstHeld(promise, place))) {
+            places.halt(promise, place, relay.convoys().haltMillis());
+        } else {
+            forward(promise, place, places.takeHeld(promise, place));
+        }
+    }
+
+    private boolean halts(Place place, Frame frame) {
+        return frame instanceof Call call && relay.convoys().halts(place, call);
     }
 
     private void forward(long promise, Place place, Frame frame) {

@@ -50,8 +50,7 @@ public final class OrderFacts {
     }
 
     private static Fact.Home home(long promise, Place place) {
-        // What a halted place waits for is found in the same way as if it forwarded.
-        Handle next = place.halt == null ? place.forwarder : Handle.of(place.halt.onward());
+        Handle next = place.next();
         Watcher first = place.watchers.first();
         long[] references =
                 next != null ? new long[] {next.name} : place.value != null ? place.value.references() : Via.NONE;

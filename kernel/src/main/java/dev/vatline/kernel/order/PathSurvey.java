@@ -69,7 +69,7 @@ final class PathSurvey {
     }
 
     void place(int kernel, long promise, Place place) {
-        places.put(promise, Optional.ofNullable(place.forwarder).map(next -> new Hop(next.name, next.home)));
+        places.put(promise, Optional.ofNullable(place.next()).map(next -> new Hop(next.name, next.home)));
         watcher(place.watchers.first());
         if (!place.isResolved()) {
             unresolved.add(promise);

@@ -97,6 +97,12 @@ final class Place {
         return Names.beside(promise, 1, Names.Kind.RESOLVER);
     }
 
+    /** Where it leads, also while it has halted. */
+    @Nullable
+    Handle next() {
+        return halt == null ? forwarder : Handle.of(halt.onward);
+    }
+
     boolean isResolved() {
         return forwarder != null || value != null;
     }

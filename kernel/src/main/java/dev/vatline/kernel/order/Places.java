@@ -112,6 +112,10 @@ public final class Places {
         return !place.held.isEmpty() && held.get(promise, place.held.tail() - 1) instanceof Frame.Unseen;
     }
 
+    Frame firstHeld(long promise, Place place) {
+        return held.get(promise, place.held.head());
+    }
+
     Frame takeHeld(long promise, Place place) {
         Frame frame = held.pop(promise, place.held);
         place.heldBytes -= frame.sizeBytes();
@@ -215,16 +219,33 @@ public final class Places {
         }
     }
 
-    /** Puts off resolving a place to its call's next one, so that what it holds stays here. See {@link Convoys}. */
-    void halt(long promise, Place place, Resolution.Onward onward, long millis) {
-        place.halt = new Place.Halt(onward, store.timeMillis() + millis);
+    /**
+     * Has a forwarder keep what it holds, and watch for its final value. See {@link Convoys}. The watch follows every call
+     * that has gone on, and so does the answer's fence, so the calls that wait here cannot overtake those.
+     */
+    void halt(long promise, Place place, long millis) {
+        Handle next = Objects.requireNonNull(place.forwarder);
+        // The caller's watcher has the promise as its ticket, and can wait in the same place as this one.
+        Watcher own = Watcher.of(store.kernel(), promise, store.fresh(Names.Kind.RECORD));
+        long watch = handles.emit(next, Handles.Order.FENCED, new Frame.Watch(next.name, false, own));
+        place.forwarder = null;
+        place.convoy = Convoys.NONE;
+        place.halt = new Place.Halt(new Resolution.Onward(next.name, next.home, watch), store.timeMillis() + millis);
         alarms.set(place.halt.untilMillis(), new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
     }
 
-    /** Lets what a place holds follow its call after all, if it has halted. */
+    /** Cancels a watch that a halted place had sent on. Whatever the place sends next follows this. */
+    void cancelBeyondHalt(Place place, long ticket, long[] via) {
+        Place.Halt halt = Objects.requireNonNull(place.halt);
+        Handle next = handles.open(Handle.of(halt.onward()));
+        long close = handles.emit(next, Handles.Order.LAZY, new Frame.Close(next.name, false, ticket, Frame.Reach.WATCH, via));
+        place.halt = new Place.Halt(new Resolution.Onward(next.name, next.home, close), halt.untilMillis());
+    }
+
+    /** Lets what a place holds follow its call after all, if its halt is over. */
     void endHalt(long promise, Place place) {
         Place.Halt halt = place.halt;
-        if (halt != null) {
+        if (halt != null && halt.untilMillis() <= store.timeMillis()) {
             place.halt = null;
             resolve(promise, halt.onward(), false);
         }

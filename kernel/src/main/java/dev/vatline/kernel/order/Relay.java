@@ -91,8 +91,8 @@ public record Relay(
      *
      * @param isTailCall whether that earlier call has run to its end
      */
-    long relay(Draft draft, Reply earlier, boolean isTailCall) {
-        return relay(draft, earlier, isTailCall, Convoys.ledToward(draft.through));
+    long relay(Draft draft, int messages, Reply earlier, boolean isTailCall) {
+        return relayInConvoy(draft, earlier, isTailCall, Convoys.ledToward(draft.through, messages));
     }
 
     /** Relays a call to another kernel for the same object, and returns the position that it took. */
@@ -108,6 +108,7 @@ public record Relay(
                         steps,
                         call.context(),
                         wrapping),
+                call.steps().length(),
                 call.reply(),
                 false);
         return way.aside;
@@ -115,37 +116,33 @@ public record Relay(
 
     /** Relays a call that has come to a resolved place. */
     void forward(Draft draft, Call call, Place passed) {
-        relay(draft, call.reply(), false, convoys.behind(passed, draft.through, call));
+        relayInConvoy(draft, call.reply(), false, convoys.behind(passed, draft.through, call));
     }
 
-    private long relay(Draft draft, Reply earlier, boolean isTailCall, int convoy) {
+    private long relayInConvoy(Draft draft, Reply earlier, boolean isTailCall, int convoy) {
         Reply wanted = replies.stillWanted(earlier);
         Watcher watcher = wanted.watcher() == null ? null : wanted.watcher().past(isTailCall);
         Reply onward = wanted.place() == Names.NONE
                 ? Reply.to(watcher)
-                : onward(draft.through, wanted, watcher, isTailCall, convoy);
+                : onward(draft.through, wanted, watcher, isTailCall);
         long position = post(draft, onward);
         if (position == Position.NONE) {
             replies.fail(wanted, isTailCall ? refusal(draft).asRan() : refusal(draft));
         } else if (wanted.place() != Names.NONE) {
             Place place = Objects.requireNonNull(places.edit(wanted.place()));
             place.ran |= isTailCall;
-            Resolution.Onward next = new Resolution.Onward(onward.place(), draft.through.home, position);
             if (onward.place() == Names.NONE) {
                 awaitValue(place, watcher);
-            } else if (convoys.halts(convoy, wanted)) {
-                awaitValue(place, watcher);
-                places.halt(wanted.place(), place, next, convoys.haltMillis());
             } else if (onward.place() != wanted.place()) {
                 convoys.note(place, convoy);
-                places.resolve(wanted.place(), next, false);
+                places.resolve(wanted.place(), new Resolution.Onward(onward.place(), draft.through.home, position), false);
             }
         }
         return position;
     }
 
     /** The next call's reply, when the earlier one has a place. */
-    private Reply onward(Handle target, Reply wanted, @Nullable Watcher watcher, boolean isTailCall, int convoy) {
+    private Reply onward(Handle target, Reply wanted, @Nullable Watcher watcher, boolean isTailCall) {
         // Here a second place would only lengthen the path of every later call. A call that is to wait in a place does
         // need one: its lineage is what shows a call that waits for itself.
         if (target.home == store.kernel() && (!Names.isPromise(target.name) || places.isResolved(target.name))) {
@@ -156,11 +153,7 @@ public record Relay(
             return Reply.to(
                     Watcher.of(store.kernel(), wanted.place(), wanted.place()).past(true));
         }
-        // When a halt ends, the caller's watcher takes the same way as the place's, so their tickets must differ.
-        Watcher travelling = convoys.halts(convoy, wanted)
-                ? Watcher.of(store.kernel(), wanted.place(), store.fresh(Names.Kind.RECORD))
-                : watcher;
-        return new Reply(store.fresh(Names.Kind.PROMISE), true, tailCalls, travelling);
+        return new Reply(store.fresh(Names.Kind.PROMISE), true, tailCalls, watcher);
     }
 
     /** The place's own watcher has gone on with the call, so the caller's stays. */

@@ -157,14 +157,19 @@ public final class Sending {
                 carrier -> pack(vat, messages, carrier),
                 context);
         long position = switch (result) {
-            case Result.Unused _ -> relay.relay(draft, Reply.NONE, false);
-            case Result.Returned(Reply reply) -> relay.relay(draft, reply, true);
+            case Result.Unused _ -> relay.relay(draft, messages.size(), Reply.NONE, false);
+            case Result.Returned(Reply reply) -> relay.relay(draft, messages.size(), reply, true);
             case Result.Awaited(long promise, boolean _) -> post(actor, draft, result, promise, Names.NONE);
             case Result.Held(long promise, int _) -> post(actor, draft, result, promise, promise);
         };
         if (name != target && position != Position.NONE) {
             entry.noteDirectCall(through, position);
         }
+    }
+
+    /** The size of a message with the settled values that would travel with it. */
+    public long sizeBytes(long vat, Value message) {
+        return message.sizeBytes() + SettledValues.sizeBytes(message.references(), name -> clists.outcome(vat, name), Integer.MAX_VALUE);
     }
 
     /** Makes a promise that resolves when a reference's connection has room. */
@@ -250,7 +255,7 @@ public final class Sending {
                     Lineage.NONE,
                     carrier -> transit.move(rest, carrier),
                     new Context(trace, call.context().grant(), call.context().charge()));
-            relay.relay(draft, call.reply(), false);
+            relay.relay(draft, rest.length(), call.reply(), false);
         } else {
             transit.discard(rest);
             replies.credit(call.context().charge());
@@ -264,9 +269,7 @@ public final class Sending {
     private Context context(Actor actor, Handle through, List<Value> messages, long[] via) {
         long sizeBytes = Pruning.excessBytes(via);
         for (Value message : messages) {
-            sizeBytes += message.sizeBytes()
-                    + SettledValues.sizeBytes(
-                            message.references(), name -> clists.outcome(actor.vat(), name), Integer.MAX_VALUE);
+            sizeBytes += sizeBytes(actor.vat(), message);
         }
         // A larger call is refused as it is packed, and must not cut the connection for the next one.
         sizeBytes = sizeBytes > Limits.FRAME_BYTES ? 0 : sizeBytes;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.Convoys;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Reply;
@@ -118,7 +119,8 @@ public record Effects(
                     && chain.size() < Steps.MOST_MESSAGES
                     && next.target() == last.result()
                     && uses.of(last.result()).isOnlyCalledOnce()
-                    && sizeBytes + next.message().sizeBytes() <= Limits.VALUE_BYTES) {
+                    && sizeBytes + next.message().sizeBytes() <= Limits.VALUE_BYTES
+                    && Convoys.mayRide(protocol.sending.sizeBytes(actor.vat(), next.message()), chain.size())) {
                 chain.add(next.message());
                 sizeBytes += next.message().sizeBytes();
                 last = next;

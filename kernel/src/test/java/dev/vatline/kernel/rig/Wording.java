@@ -20,8 +20,8 @@ public final class Wording {
     }
 
     /** A message of exactly this many bytes. */
-    public static Value padded(String text, int sizeBytes) {
-        return new Value(Arrays.copyOf(text.getBytes(UTF_8), sizeBytes), new long[0]);
+    public static Value padded(String text, int sizeBytes, long... references) {
+        return new Value(Arrays.copyOf(text.getBytes(UTF_8), sizeBytes), references);
     }
 
     public static List<String> numbered(String word, int count) {
