@@ -13,7 +13,17 @@ That search can come to a promise whose resolution is still on its way. The plac
 
 **Cost.** One more kind of resolution in a frame, and an optional flag at the end of a place's row. Old frames and rows read unchanged.
 
-**What stays.** `return last = other.go()` between two kernels is still quadratic: 300 rounds send 26 MB. There each round's own watch follows the loop, and the close that cancels it never catches up. Taking out the probes changed nothing.
-Dropping a watch as it passes the kernel of a watcher that has let go was considered, and not built. Its close would still go along the whole loop. And a watched promise sends no probe, so the dropped watch may be the only search for a cycle.
+**A second loop.** `return last = other.go()` between two kernels stayed quadratic: 300 rounds sent 26 MB. Three frames of each round trailed all later rounds, so taking out any one changed little.
 
-**Test.** `LoopCostsTest`. `oneThatKeepsEachResultUntilTheNext` is expected to fail.
+| Frame | What ends it now |
+|---|---|
+| The result's own watch | It is dropped as it passes its watcher's kernel, once that vat has let the result go. |
+| The close that would cancel it, which is lazy and never caught up | The place that dropped the watch keeps its ticket, in a field that it had already. The close stops there. |
+| The probe | A call that returns a promise which it has just made sends none, as with resolvers. |
+
+A watched promise used to send no probe, so the dropped watch could have been the only search for a cycle. Now every step to an older promise probes, and no search depends on a watch that can be cancelled.
+The loop sends 0.2 MB in 300 rounds, and 2.3 MB in 3,000. A call that returns a step's result saves a lazy frame, and a watched promise that is resolved to an older one costs one more.
+
+A loop that keeps *every* result still owes each an answer, and so carries all their watches.
+
+**Test.** `LoopCostsTest`.

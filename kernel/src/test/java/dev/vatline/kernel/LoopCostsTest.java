@@ -81,21 +81,42 @@ class LoopCostsTest {
         assertThat(script.rig.total(Census::places)).isZero();
     }
 
-    @Test
-    @ExpectedToFail("the watch of each round's result follows the loop, and its cancellation never catches up")
-    void oneThatKeepsEachResultUntilTheNext() {
-        script.on("go", play -> {
-            if (play.number() > 0) {
-                long result = play.call(play.argument(0), value("go " + (play.number() - 1), play.self()));
-                play.act(new Act.Save(play.self(), value("", result)));
-                play.returns(result);
-            }
-        });
+    @ParameterizedTest
+    @ValueSource(ints = {ROUNDS, 10 * ROUNDS})
+    void aLoopThatKeepsEachResultUntilTheNextIsLinear(int rounds) {
+        keepEachResult();
         long bytesBefore = script.rig.network.bytes();
-        client.ask(ring[1], "go " + ROUNDS, ring[2]);
-        script.settle();
 
-        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(ROUNDS * ROUND_BYTES);
+        assertThat(client.ask(ring[1], "go " + rounds, ring[2], ring[0])).isEqualTo(new Outcome.Reference(ring[0]));
+        script.finish();
+
+        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(rounds * ROUND_BYTES);
+    }
+
+    @Test
+    void aLoopThatKeepsEachResultAndReturnsItsFirstIsFreed() {
+        keepEachResult();
+        script.on("start", play -> {
+            Act.MakePromise first = play.makePromise();
+            long result = play.call(ring[1], value("go 20", play.argument(0), first.promise()));
+            play.act(new Act.Resolve(first.resolver(), new Outcome.Reference(result)));
+        });
+
+        client.ask(ring[0], "start", ring[2]);
+        script.rig.clock.runFor(20_000);
+
+        assertThat(script.rig.total(Census::places)).isZero();
+    }
+
+    private void keepEachResult() {
+        script.on("go", play -> {
+            long result = play.argument(1);
+            if (play.number() > 0) {
+                result = play.call(play.argument(0), value("go " + (play.number() - 1), play.self(), result));
+                play.act(new Act.Save(play.self(), value("", result)));
+            }
+            play.returns(result);
+        });
     }
 
     private static long next(Play play) {

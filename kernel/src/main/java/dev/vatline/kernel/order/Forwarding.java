@@ -32,6 +32,7 @@ public record Forwarding(
         Places places,
         Replies replies,
         Relay relay,
+        Retirement retirement,
         UnseenResults unseen,
         Pruning pruning) {
     /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
@@ -77,7 +78,7 @@ public record Forwarding(
 
     void watch(Frame.Watch watch, Place place) {
         place.count += watch.holds() ? 1 : 0;
-        place.wasSearched |= !watch.holds() && !place.isResolved();
+        place.wasSearched |= watch.watcher().isProbe() && !place.isResolved();
         if (isAwaitedBy(watch.target(), place, watch.watcher())) {
             places.settle(watch.target(), Errors.cycle());
             return;
@@ -102,10 +103,15 @@ public record Forwarding(
             enqueue(close.target(), place, close);
             return;
         }
-        if (place.isResolved() && !isCancelled) {
+        if (!isCancelled && close.ticket() != place.cancelledTicket) {
+            cancelElsewhere(close, place);
+        }
+        places.tend(close.target(), place);
+    }
+
+    private void cancelElsewhere(Frame.Close close, Place place) {
+        if (place.isResolved()) {
             forward(close.target(), place, close);
-        } else if (isCancelled) {
-            places.probe(place);
         } else if (place.halt != null) {
             // Its watch went on before the halt.
             places.cancelBeyondHalt(place, close.ticket(), pass(close.target(), place, close.via()));
@@ -113,7 +119,6 @@ public record Forwarding(
             // This is the maker's own watcher, which is still inside the call.
             place.cancelledTicket = close.ticket();
         }
-        places.tend(close.target(), place);
     }
 
     /** One stands for all who give up on a promise that stays unresolved, so they do not pile up in it. */
@@ -199,6 +204,11 @@ public record Forwarding(
         Handle next = place.forwarder;
         boolean isTooLong = Via.count(via) > Limits.PATH_PROMISES;
         if (next != null && Names.isPromise(next.name) && !isTooLong) {
+            if (place.cancelledTicket == Names.NONE && arrived.via().length > 0 && retirement.hasLetGo(watcher)) {
+                // In a loop its close would never catch up, and both would trail all the later rounds.
+                place.cancelledTicket = watcher.ticket();
+                return;
+            }
             Frame onward = new Frame.Watch(next.name, false, watcher);
             handles.emit(next, watcher.isProbe() ? Handles.Order.LAZY : Handles.Order.ASIDE, onward);
         } else if (!watcher.isProbe()) {

@@ -68,7 +68,7 @@ final class Place {
     @Nullable
     Halt halt;
 
-    /** The ticket of the watcher inside its call, if that has been cancelled. */
+    /** The ticket of a cancelled watcher that ends here: the one inside its call, or one whose close is still to come. */
     long cancelledTicket = Names.NONE;
 
     /** If a call has returned it: how many such rounds have led here. See {@link StepResults}. */
@@ -80,7 +80,7 @@ final class Place {
     /** How many kernels had been abandoned when it was made, or zero if one of those losses may have touched its counts. */
     int losses;
 
-    /** Whether a watch that may have been on its way round a cycle has come here before the resolution. */
+    /** Whether a search for a cycle has come here before the resolution. */
     boolean wasSearched;
 
     /** Whether {@linkplain #resolverOf its resolver} is still as it was made, and so needs no row among the exports. */

@@ -201,7 +201,7 @@ public final class Places {
 
     /**
      * As {@link #resolve}, to something that a program chose, which may lead back here. A watch that goes round a cycle
-     * breaks it, so if the place has none to send on, one goes that answers to nobody.
+     * breaks it, so one is sent that answers to nobody. Any other could be cancelled on its way.
      *
      * <p>No cycle leads only to younger promises, so such a step need not start that search. It must take up one that came too soon.
      */
@@ -251,9 +251,8 @@ public final class Places {
         }
     }
 
-    /** Sends a watch that answers to nobody, if the place forwards to a promise and has no other watch to send on. */
-    void probe(Place place) {
-        if (place.forwarder != null && Names.isPromise(place.forwarder.name) && place.watchers.isEmpty()) {
+    private void probe(Place place) {
+        if (place.forwarder != null && Names.isPromise(place.forwarder.name)) {
             Frame probe = new Frame.Watch(place.forwarder.name, false, Watcher.PROBE);
             handles.emit(place.forwarder, Handles.Order.LAZY, probe);
         }

@@ -77,7 +77,7 @@ public record Replies(
     }
 
     /** Gives a reply the outcome of a turn, which is in terms of that vat's c-list. */
-    void finish(Reply reply, long vat, Packing.Known known, boolean ran) {
+    void finish(Reply reply, long vat, Packing.Known known, boolean ran, boolean isYounger) {
         if (known.outcome() instanceof Outcome.Failure failure) {
             fail(reply, ran ? failure.asRan() : failure);
             return;
@@ -99,7 +99,8 @@ public record Replies(
             answer(watcher, carrier -> packing.answer(vat, known, carrier));
         }
         if (wanted.place() != Names.NONE) {
-            places.decide(wanted.place(), resolution(vat, known), ran);
+            Resolution resolution = resolution(vat, known);
+            places.decide(wanted.place(), isYounger && resolution instanceof Resolution.Onward onward ? onward.asYounger() : resolution, ran);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Agenda;
@@ -126,6 +127,14 @@ public final class Retirement {
             clists.doubt(vat, name);
         }
         return names.length == KEPT_ENTRIES;
+    }
+
+    /** Whether a watcher is for a vat here that made its promise, and has let it go since. */
+    boolean hasLetGo(Watcher watcher) {
+        long vat = watcher.holder();
+        // A result that a vat or a host only awaits may have no entry yet.
+        boolean hadEntry = vat != Names.NONE && !Names.isPromise(vat) && !Names.isSystemVat(vat) && !watcher.isSole();
+        return hadEntry && watcher.kernel() == self && homes.isHere(vat) && clists.peek(vat, watcher.ticket()) == null;
     }
 
     /** Notes that more of this kernel's frames may have passed at a peer. */

@@ -233,17 +233,20 @@ public final class Sending {
 
     /** Answers the first message of a call, and sends the rest of its chain to what that returned. */
     public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace) {
-        answer(vat, call, outcome, trace, true);
+        answer(vat, call, outcome, trace, true, false);
     }
 
-    /** The same. Unless the turn counts as having {@code ran}, a promise that it returned keeps the certainty of its failure. */
-    public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace, boolean ran) {
+    /**
+     * The same. Unless the turn counts as having {@code ran}, a promise that it returned keeps the certainty of its failure.
+     * {@code isYounger} says that the turn made that promise.
+     */
+    public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace, boolean ran, boolean isYounger) {
         Steps rest = call.steps().rest();
         Packing.Known known = packing.follow(vat, outcome);
         if (rest == null && outcome instanceof Outcome.Failure failure) {
             replies.fail(call.reply(), failure);
         } else if (rest == null) {
-            replies.finish(call.reply(), vat, known, ran);
+            replies.finish(call.reply(), vat, known, ran, isYounger);
         } else if (known.outcome() instanceof Outcome.Reference(long name)) {
             Handle through = clists.use(vat, name).handle;
             handles.steer(through);

@@ -16,12 +16,12 @@ final class MadeNames {
         this.acts = acts;
     }
 
-    /** Whether an outcome is one of these promises, and the resolver is from an earlier turn. */
-    boolean isYounger(Outcome outcome, long resolver) {
+    /** Whether an outcome is one of these promises, and the resolver or place that it decides is from an earlier turn. */
+    boolean isYounger(Outcome outcome, long decided) {
         return outcome instanceof Outcome.Reference(long name)
                 && Names.isPromise(name)
                 && names().contains(name)
-                && !names().contains(resolver);
+                && !names().contains(decided);
     }
 
     private NameIndex names() {

@@ -213,8 +213,10 @@ public final class Turns {
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
+            long place = call.reply().place();
+            boolean isYounger = place != Names.NONE && new MadeNames(turn.acts()).isYounger(turn.outcome(), place);
             protocol.sending.answer(
-                    vat.id, call, turn.outcome(), actor.trace(), !vat.program.equals(Surroundings.SERVICE));
+                    vat.id, call, turn.outcome(), actor.trace(), !vat.program.equals(Surroundings.SERVICE), isYounger);
         }
         pacing.credit(vat, actor);
     }
