@@ -13,6 +13,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Weights](weights.md) | Counting references so that a hand-over waits for no one |
 | [What a copy follows](splices.md) | Whose calls a copy follows, the one slower splice, and an ordering bug that the argument showed |
 | [Cycles](cycles.md) | Finding promises and calls that wait for themselves, in bounded space |
+| [Many senders](many-senders.md) | Slowing a vat whose flood comes from many objects |
 | [Convoys](convoys.md) | Which later calls of a chain ride along, and which wait for their address |
 | [Overload](overload.md) | Slowing and cutting a source without dropping what was saved |
 | [Fitting the heap](heap.md) | Limits that follow from the heap, and what happens to a turn that fills it |

@@ -1,6 +1,6 @@
 # Five limits that were weighed and left
 
-Found by: a model that read the code. Later mended: [convoys](convoys.md).
+Found by: a model that read the code. Later mended: [convoys](convoys.md), [many senders](many-senders.md).
 
 | What | Why it stays | Test, expected to fail |
 |---|---|---|

@@ -55,7 +55,6 @@ public record Scheduler(
         if (vat.isEnding) {
             heldTurns.remove(id);
         } else if (!turns.isReady(vat)) {
-            vats.noteBacklog(vat, false);
             pacing.postpone(vat, LOADING_MILLIS);
             return 1;
         }
@@ -72,9 +71,13 @@ public record Scheduler(
                     || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
                     || heldTurns.has(id)
                     || continuations.cutWaits.isSweeping(id);
-        } while (hasMore && steps < budget && !slice.isOver(steps));
+        } while (hasMore && vat.pauseMillis == 0 && steps < budget && !slice.isOver(steps));
         TimeWaits.sliceEnds(vat);
-        vats.endSlice(vat, hasMore);
+        if (vat.pauseMillis > 0) {
+            pacing.postpone(vat, vat.pauseMillis);
+        } else {
+            vats.endSlice(vat, hasMore);
+        }
         return steps;
     }
 

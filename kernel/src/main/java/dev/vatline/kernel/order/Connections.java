@@ -260,6 +260,12 @@ public final class Connections {
                 debt.pay(pace, store.timeMillis()), isHeld ? Window.HELD_POLL_MILLIS : Window.MOVING_POLL_MILLIS);
     }
 
+    /** See {@link Window#pauseMillis}. */
+    public long pauseMillis(long vat, Debt ofTurn) {
+        Connection row = connections.peek(vat, ofTurn.connection());
+        return row == null ? 0 : Window.pauseMillis(ofTurn.bytes(), row.undeliveredBytes, caps.hardBytes(), caps.slowestBytesPerSecond());
+    }
+
     /** Whether a source may go on in spite of a debt. */
     public boolean isSmall(Debt debt) {
         return debt.bytes() * 1000 <= caps.slowestBytesPerSecond() * Window.FREE_DEBT_MILLIS;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Slows the objects that send past their connections' windows. Such an object's calls and continuations wait in queues of its
- * own until its debt is paid, and the rest of its vat goes on.
+ * own until its debt is paid, and the rest of its vat goes on. Only near the hard cap does the whole vat pause.
  */
 public final class Pacing {
 
@@ -82,6 +82,8 @@ public final class Pacing {
 
     /** Puts off a vat's slice. Its mail waits, and does not wake it sooner. */
     public void postpone(Vat vat, long millis) {
+        vats.noteBacklog(vat, false);
+        vat.pauseMillis = 0;
         alarms.set(
                 store.timeMillis() + millis,
                 new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
@@ -98,7 +100,7 @@ public final class Pacing {
     }
 
     /** Notes what a turn owes. */
-    void charge(Actor actor, boolean isContinuation) {
+    void charge(Vat vat, Actor actor, boolean isContinuation) {
         if (actor.debt().isPaid()) {
             return;
         }
@@ -110,6 +112,7 @@ public final class Pacing {
         }
         pace.debt.add(actor.debt());
         pace.slowsContinuations |= isContinuation;
+        vat.pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
     }
 
     boolean isPaced(long vat, long object) {

@@ -162,7 +162,7 @@ public final class Turns {
     /** Gives effect to a call's turn. */
     void apply(Vat vat, Actor actor, Call call, Turn turn) {
         finish(vat, actor, call, turn);
-        pacing.charge(actor, false);
+        pacing.charge(vat, actor, false);
     }
 
     /** Runs a continuation and removes it. If it must be parked or held, returns its turn, and nothing has changed. */
@@ -186,7 +186,7 @@ public final class Turns {
     /** Gives effect to a continuation's turn. */
     void apply(Vat vat, Actor actor, long id, Continuation continuation, Turn turn) {
         finish(vat, actor, id, continuation, turn);
-        pacing.charge(actor, true);
+        pacing.charge(vat, actor, true);
     }
 
     /** Ends an admitted call as if its turn had failed. */

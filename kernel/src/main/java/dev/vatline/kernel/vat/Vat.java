@@ -35,6 +35,9 @@ public final class Vat {
     @Nullable
     TimerSeal timerSeal;
 
+    /** Set by a turn that ends its slice. It is not stored. */
+    public long pauseMillis;
+
     // These save searches, and are not stored.
     Agenda.@Nullable Lane lane;
     VatMeters.@Nullable Meter meter;
