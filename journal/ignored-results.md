@@ -11,9 +11,20 @@ failure was on its way. Whether a failure was listed depended on a race. The gat
 | The failure carries the call back | Sends every refused call twice, with its references. |
 | The failed place keeps the undone call, and the caller says if it never looked | Chosen. |
 
-A result's entry has one more field, cleared by any use. A call that succeeds pays nothing else. If it fails, the entry keeps its count until the
-look, so the place stays, and two rows with it. Letting go first sends `Unseen` ahead of the count. That frame waits in places and follows
+A result's entry has one more field, cleared by any use. A call that succeeds pays nothing else. If it fails, the undone call stays under
+the result's place. Letting go before the answer sends `Unseen` ahead of the count. That frame waits in places and follows
 forwarders as a call does, so it needs no case for "not yet run", "on its way" or "already failed".
+
+**A failure that is held but not yet seen.** At first its entry kept its count until the look. So the place stayed, with every forwarder on the way to it, against the promise that a resolved promise retires.
+
+| Option | Verdict |
+|---|---|
+| The answer owns the undone call | Every path that discards an answer would have to release it, and none knows whether the caller had looked. |
+| The answer carries a counted token | Moves and surveys would work unchanged, but an export and an entry would replace the place, which gains nothing. |
+| **The answer says where the call is kept** | Chosen. A holder that has not looked asks for the call to be kept, ahead of its count. Its verdict later goes straight there. |
+
+The verdict carries the failure, so that is still listed if the request was lost with an abandoned kernel. A survey drops a call whose maker is lost. The call itself must stay, or it could not be retried.
+Such a failure costs two more lazy frames. No row has a new field, and an entry that an earlier release stored gives its count back as it would have.
 
 **A retry must not double anything.** So the call is listed without its message wherever someone may have seen the failure: a client that died after it
 was told, a keyed result, or a promise that another vat held and returned. A client that looks after it has let go reads `UNKNOWN`. A held call with a

@@ -17,7 +17,8 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 | Close | a promise's home, and onward | A holder is done with the old path. |
 | Splice | the resolved object's home | Holds a holder's direct frames until its calls on the old path have arrived. |
 | Resolve | a resolver's home | Decides its promise. |
-| Unseen | a result's home, and onward | Its maker let it go without a look, so a failure is listed for the operator. |
+| Unseen | a result's home, and onward | Its maker gives up its count without a look, so a failure is listed for the operator, or kept. |
+| Verdict | where a call failed | Its maker has looked at last, or let the result go. |
 | Stranded, Renew | a frame's sender; the home | See [lost kernels](../docs/protocol.md#lost-kernels). |
 | Debit, Debited | a call's source; where the call waits | An answer has come for a waiting call, and [counts against its connection](bug-late-answers-uncounted.md). |
 | Inquiry, Retired | a promise's home; the asker | Which promises of a long `via` nobody holds any more, so that they can be [left out](bug-paths-of-promises-that-nobody-holds.md). |
@@ -44,7 +45,7 @@ calls become the holder's **inheritance**. A call of its own that is sent later 
 watch if they came with its first copy. If it has neither, the seam opens when its close arrives along the old path. That
 is as late as without shortening, and no later.
 
-**Retirement.** A place goes when it is resolved and nobody holds it. A holder gives up its count when it is told, or, for a failed result, when it looks. An entry
+**Retirement.** A place goes when it is resolved and nobody holds it. A holder gives up its count when it is told. An entry
 that the vat no longer mentions *lingers* until its last frames have passed, so that a vat which is given the same reference
 again cannot overtake itself. A promise's last frames include its splice, so that nobody who is given it by that vat can either.
 

@@ -91,7 +91,8 @@ class FormatsTest {
                 new Frame.Resolve(RESOLVER, new Resolution.Onward(PROMISE, 16, POSITION)),
                 new Frame.Resolve(RESOLVER, new Answer(new Outcome.Reference(OBJECT), List.of(OF_OBJECT), VIA)),
                 new Frame.Credit(CHARGE, true),
-                new Frame.Unseen(PROMISE, true, VIA));
+                new Frame.Unseen(PROMISE, Frame.Look.NOT_YET, VIA),
+ new Frame.Verdict(PROMISE, FAILURE));
     }
 
     @ParameterizedTest
@@ -157,7 +158,8 @@ class FormatsTest {
                         tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
                         tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
                         tuple("CREDIT", 0L, 0L, 0L, 0),
-                        tuple("CLOSE", PROMISE, 0L, 0L, 0));
+                        tuple("CLOSE", PROMISE, 0L, 0L, 0),
+ tuple("CLOSE", 0L, 0L, 0L, 0));
     }
 
     @Test

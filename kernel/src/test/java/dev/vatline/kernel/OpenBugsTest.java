@@ -37,17 +37,4 @@ class OpenBugsTest {
         assertThat(client.isTold(result)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail("a failed result keeps its place until its caller looks, so that the call can be retried")
-    void aFailedResultRetiresOnceItsHolderHasBeenTold() {
-        script.on("fail", play -> play.returns(new Outcome.Failure(Outcome.Certainty.THREW, "No", "", "")));
-        script.on(
-                "keep",
-                play -> play.act(new Act.Save(play.self(), value("", play.call(play.argument(0), value("fail"))))));
-        client.ask(ann, "keep", bob);
-        script.settle();
-
-        assertThat(script.rig.total(Census::places)).isZero();
-    }
-
 }

@@ -37,7 +37,7 @@ public final class Frames {
             case MoveFrame _, Frame.Count _, Frame.Renew _ -> site.bare(Kind.COUNT);
             case Frame.Watch watch -> site.other(Kind.WATCH, watch.watcher().ticket(), Names.NONE, LongStream.empty());
             case Frame.Close close -> site.other(Kind.CLOSE, Names.NONE, close.ticket(), LongStream.empty());
-            case Frame.Unseen _ -> site.bare(Kind.CLOSE);
+            case Frame.Unseen _, Frame.Verdict _ -> site.bare(Kind.CLOSE);
             case Frame.Splice _ -> site.bare(Kind.SPLICE);
             case Frame.Resolve(long resolver, Resolution resolution) ->
                 site.other(

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * A promise's final outcome, on its way: data, a failure, or an object with exactly one copy.
  *
- * @param via the promises that it was reached through. A failure has none, and may have the mark of {@link #sole} instead.
+ * @param via the promises that it was reached through. A failure has none, and may have the mark of {@link #sole} or {@link #undone} instead.
  */
 public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements Resolution {
     private static final long[] SOLE = {Names.host(1)};
@@ -23,6 +23,11 @@ public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements 
     /** For a watcher that {@linkplain Watcher#isSole is sole}. */
     public static Answer sole(Outcome.Failure failure) {
         return new Answer(failure, List.of(), SOLE);
+    }
+
+    /** For the maker of a call that is kept for a retry, under its result's place in the kernel where it failed. */
+    public static Answer undone(Outcome.Failure failure, long place, int kernel) {
+        return new Answer(failure, List.of(), Via.of(place, kernel));
     }
 
     /** Whether it is a failure of which nobody else is told. */

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.frame;
 
+import dev.vatline.wire.Outcome;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -18,6 +20,7 @@ public sealed interface Frame
                 Frame.Debit,
                 Frame.Debited,
                 Frame.Unseen,
+                Frame.Verdict,
                 Frame.Stranded,
                 Frame.Renew,
                 Frame.Inquiry,
@@ -85,12 +88,28 @@ public sealed interface Frame
     record Debited(Charge charge) implements Frame {}
 
     /**
-     * Says that a call's maker has let its result go without a look. It follows the result to wherever the answer is or
-     * will be, and has a failure listed there.
-     *
-     * @param mayRetry whether it is certain that nobody has acted on the failure
+     * Says that a call's maker gives up its result's count without a look. It follows the result to wherever the answer
+     * is or will be, and has a failure listed or kept there.
      */
-    record Unseen(long target, boolean mayRetry, long[] via) implements Frame {}
+    record Unseen(long target, Look look, long[] via) implements Frame {}
+
+    /** Whether the maker of a call looks at its failure. Stored by position. */
+    enum Look {
+        /** Somebody may have acted on it, so it is listed without its call. */
+        PERHAPS,
+        /** It is listed, and its call can be retried. */
+        NEVER,
+        /** The undone call is kept until a {@link Verdict} comes. */
+        NOT_YET
+    }
+
+    /**
+     * Decides an undone call, straight at the kernel where it failed.
+     *
+     * @param place its result there, which may have retired
+     * @param unseen the failure to list, or null to drop the call
+     */
+    record Verdict(long place, Outcome.@Nullable Failure unseen) implements Frame {}
 
     /** Tells a frame's sender that it followed a lost one, so that its position must stay in fences. */
     record Stranded(long position) implements Frame {}
@@ -154,7 +173,8 @@ public sealed interface Frame
             }
             case Debited(Charge charge) -> charge.write(out.tag(27));
             case Unseen unseen ->
-                out.tag(8).name(unseen.target).flag(unseen.mayRetry).names(unseen.via);
+                out.tag(8).name(unseen.target).choice(unseen.look).names(unseen.via);
+            case Verdict verdict -> out.tag(30).name(verdict.place).optional(verdict.unseen, Outcome::write);
             case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
         }
     }
@@ -174,7 +194,8 @@ public sealed interface Frame
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
-            case 8 -> new Unseen(in.name(), in.flag(), in.names());
+            case 8 -> new Unseen(in.name(), in.choice(Look.values()), in.names());
+ case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name());
             case 24 -> new Inquiry(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.names());

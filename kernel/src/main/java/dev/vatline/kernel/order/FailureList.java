@@ -4,12 +4,21 @@ import dev.vatline.wire.Outcome;
 
 /** All that the ordering protocol needs of the operator's list of failures. */
 public interface FailureList {
+    /** Ends the key of an undone call that goes when its result's place does. */
+    long WITH_PLACE = 0;
+
+    /** Ends the key of one that waits for its maker's verdict. */
+    long KEPT = 1;
+
     /** Lists a failure that has no call to send again. */
     void add(Outcome.Failure failure);
 
     /** Lists the call that was undone when a promise failed, and returns false if none was kept. */
     boolean addUndoneCall(long promise);
 
-    /** Drops the call that was kept for a promise, if any. */
-    void dropUndoneCall(long promise);
+    /** Lets a promise's undone call, if any, outlast its place. */
+    void keepUndoneCall(long promise);
+
+    /** Drops a promise's undone call, if any. */
+    void dropUndoneCall(long promise, boolean evenIfKept);
 }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -21,7 +22,9 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
     /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {
-            if (envelope.frame() instanceof Frame.Unseen
+            if (envelope.frame() instanceof Frame.Verdict verdict) {
+ end(verdict);
+ } else if ((envelope.frame() instanceof Frame.Unseen unseen && unseen.look() != Frame.Look.NOT_YET)
                     || (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE))) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
             } else if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {
@@ -37,7 +40,8 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
         }
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
-            case Frame.Unseen _ -> replies.fail(Reply.NONE, Errors.outcomeLost());
+            case Frame.Unseen unseen when unseen.look() != Frame.Look.NOT_YET -> replies.fail(Reply.NONE, Errors.outcomeLost());
+            case Frame.Verdict verdict -> Optional.ofNullable(verdict.unseen()).ifPresent(failure -> replies.fail(Reply.NONE, failure));
             case Frame.Resolved resolved ->
                 transit.discard(withoutSpared(resolved.answer().copies()));
             case MoveFrame.Told told -> transit.discard(told.answer().copies());

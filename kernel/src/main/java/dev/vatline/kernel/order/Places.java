@@ -287,7 +287,7 @@ public final class Places {
             if (place.forwarder != null) {
                 handles.drop(place.forwarder);
             } else if (place.value instanceof Outcome.Failure) {
-                failures.get().dropUndoneCall(promise);
+                failures.get().dropUndoneCall(promise, false);
             } else if (place.value != null) {
                 clists.unmention(promise, place.value.references());
             }

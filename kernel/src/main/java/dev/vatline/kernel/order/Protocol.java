@@ -64,7 +64,7 @@ public final class Protocol {
         clists = new CLists(store, handles);
         tabs = new Tabs(store, settings.caps(), links);
         transit = new Transit(store, handles, tabs);
-        unseen = new UnseenResults(handles, failures);
+        unseen = new UnseenResults(links, handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);

@@ -29,6 +29,9 @@ public sealed interface Repair {
     /** Drops an undone call that its vat has taken along, if the record that would list it or drop it is lost. */
     record DropCall(long vat, long call) implements Repair {}
 
+    /** Drops an undone call that waits for the verdict of a lost caller. */
+    record DropUndone(long place) implements Repair {}
+
     /** Says where a vat is whose birth kernel is lost, to a kernel that has yet to list or drop one of its calls. */
     record Point(long vat, int home) implements Repair {}
 

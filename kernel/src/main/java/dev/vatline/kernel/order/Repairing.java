@@ -82,6 +82,7 @@ public final class Repairing {
                 }
             }
             case Repair.DropCall(long vat, long call) -> tell(Fence.NONE, new MoveFrame.Undone(vat, call, null));
+            case Repair.DropUndone(long place) -> tell(Fence.NONE, new Frame.Verdict(place, null));
             case Repair.Point(long vat, int home) -> {
                 if (!protocol.homes.isHere(vat)) {
                     protocol.homes.point(vat, home, Position.NONE);

@@ -64,12 +64,22 @@ public record Replies(
     }
 
     public void fail(Reply reply, Outcome.Failure failure) {
+        fail(reply, failure, Answer.of(failure));
+    }
+
+    /** As {@link #fail}, for a call that is kept under its reply's place. Its maker is told where. */
+    public void failUndone(Reply reply, Outcome.Failure failure) {
+        boolean tellsMaker = reply.watcher() != null && !Names.isPromise(reply.watcher().holder());
+        fail(reply, failure, tellsMaker ? Answer.undone(failure, reply.place(), store.kernel()) : Answer.of(failure));
+    }
+
+    private void fail(Reply reply, Outcome.Failure failure, Answer toWatcher) {
         Reply wanted = stillWanted(reply);
         if (wanted.equals(Reply.NONE)) {
             failures.get().add(failure);
         }
         if (wanted.watcher() != null) {
-            answer(wanted.watcher(), _ -> Answer.of(failure));
+            answer(wanted.watcher(), _ -> toWatcher);
         }
         if (wanted.place() != Names.NONE) {
             places.resolve(wanted.place(), Answer.of(failure), false);

@@ -156,6 +156,7 @@ public final class Router {
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
             case Frame.Unseen unseen -> atPlace(unseen.target(), place -> forwarding.unseen(unseen, place));
+            case Frame.Verdict verdict -> forwarding.unseen().hear(verdict);
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
             case Frame.Inquiry inquiry -> pruning.answer(inquiry);

@@ -47,14 +47,14 @@ public record Shortening(
      *
      * @param isAnswer whether the news is the answer to the entry's own watch
      */
-    boolean settle(long holder, long promise, Outcome outcome, long[] via, boolean isAnswer) {
+    boolean settle(long holder, long promise, Outcome outcome, long[] told, boolean isAnswer) {
         Entry entry = clists.use(holder, promise);
         if (entry.outcome != null) {
             return false;
         }
-        if (!unseen.staysUnseen(entry, outcome)) {
-            entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
-        }
+        unseen.beforeSettling(entry, outcome, told);
+        long[] via = isAnswer && outcome instanceof Outcome.Failure && entry.attention != Entry.Attention.OWED ? Via.NONE : told;
+        entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
         // If a waiter is parked, calls on the promise must be told apart from others to its object, to follow that
         // waiter.
         boolean leadsHere = !entry.waiters().isEmpty()

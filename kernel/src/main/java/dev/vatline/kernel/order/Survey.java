@@ -77,6 +77,12 @@ public final class Survey extends Tally {
     private final Set<Long> usedTickets = new HashSet<>();
     private final Map<Repair.DropCall, Integer> keptCalls = new LinkedHashMap<>();
 
+    /** By result: the kernel of each undone call that waits for a verdict. */
+    private final Map<Long, Integer> undecidedCalls = new TreeMap<>();
+
+    /** The results whose verdicts survivors owe or have sent. */
+    private final Set<Long> verdicts = new HashSet<>();
+
     /** By kept call: the kernel whose row or frame will list it or drop it. */
     private final Map<Long, Integer> namedCalls = new HashMap<>();
 
@@ -152,6 +158,11 @@ public final class Survey extends Tally {
                 pointers.add(new Key(id, key.major()));
             }
         });
+        Space.UNDONE_CALLS.forEach(rows, (key, _) -> {
+            if (key.minor() == FailureList.KEPT) {
+                undecidedCalls.put(key.major(), id);
+            }
+        });
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(rows, (key, in) -> {
@@ -182,6 +193,8 @@ public final class Survey extends Tally {
         ownedTickets.keySet().removeAll(usedTickets);
         ownedTickets.forEach((ticket, id) -> add(id, new Repair.Disown(ticket)));
         keptCalls.forEach(this::reviewKept);
+        undecidedCalls.keySet().removeAll(verdicts);
+        undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(excessWeights(), links, paths, this::add);
         boolean mustWait = weigh();
         mustWait |= paths.finish(links.seams(), this::add);
@@ -299,6 +312,9 @@ public final class Survey extends Tally {
         if (entry.isUnresolved() && (entry.calls > 0 || entry.inheritance != null)) {
             paths.holder(entry.ticket);
         }
+        if (entry.isUnseenFailure() && entry.via.length > 0) {
+            verdicts.add(entry.via[0]);
+        }
         if (endingVats.contains(key.major())) {
             return;
         }
@@ -364,6 +380,7 @@ public final class Survey extends Tally {
             case Frame.Resolved resolved -> arriving(resolved.answer().copies());
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
+            case Frame.Verdict verdict -> verdicts.add(verdict.place());
             case Frame.Credit credit -> charge(credit.charge());
             case Frame.Debited debited -> charge(debited.charge());
             case MoveFrame.Told told -> {

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Fence;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
@@ -11,11 +14,12 @@ import java.util.function.Supplier;
  * Makes sure that a result's failure reaches either its maker or the operator. To pass a result on or call it counts as
  * a look, since its failure then goes with it.
  *
- * <p>Ann keeps the result of a deposit, which fails. Her entry holds on to its count, so the place stays, and the undone
- * call with it. If she looks, the count goes back and both are dropped. If she lets it go first, {@link Frame.Unseen}
- * goes ahead of the count, and the call is listed.
+ * <p>Ann keeps the result of a deposit, which fails. The undone call is kept under the result's place, and would go with
+ * it. So she sends {@link Frame.Unseen} ahead of her count. If she had let the result go already, that lists the call.
+ * Otherwise the call stays hidden, the place retires, and she later sends a {@link Frame.Verdict} to the address that came
+ * with the failure. The two frames need no order: a verdict that comes first leaves the other nothing to keep.
  */
-public record UnseenResults(Handles handles, Supplier<FailureList> failures) {
+public record UnseenResults(Links links, Handles handles, Supplier<FailureList> failures) {
     private static final String PERHAPS_SEEN = " (its caller ended, and may have seen this)";
 
     /** Notes that a promise which was made with a resolver is the result of a step or a request. */
@@ -27,20 +31,36 @@ public record UnseenResults(Handles handles, Supplier<FailureList> failures) {
 
     /** Notes that the holder has used the promise, or has seen its outcome. */
     public void see(Entry entry) {
-        if (entry.isUnseenFailure() && entry.handle.weight > 0) {
-            handles.drop(entry.handle);
-        }
-        entry.attention = Attention.NONE;
+        decide(entry, null);
     }
 
     /** Notes that the holder will never look. */
     public void letGo(Entry entry, boolean mayRetry) {
         if (entry.attention == Attention.OWED && entry.handle.weight > 0) {
-            handles.emit(entry.handle, Handles.Order.LAZY, new Frame.Unseen(entry.handle.name, mayRetry, Via.NONE));
+            tell(entry.handle, mayRetry ? Frame.Look.NEVER : Frame.Look.PERHAPS, Via.NONE);
         } else if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
-            failures.get().add(failure);
+            if (mayRetry && entry.via.length > 0) {
+                decide(entry, failure);
+            } else {
+                failures.get().add(failure);
+            }
         }
         see(entry);
+    }
+
+    private void decide(Entry entry, Outcome.@Nullable Failure unseen) {
+        if (entry.isUnseenFailure() && entry.handle.weight > 0) {
+            // Up to format 3, such an entry kept its count.
+            handles.drop(entry.handle);
+        } else if (entry.isUnseenFailure() && entry.via.length > 0) {
+            links.post(Names.maker(entry.via[1]), Fence.NONE, false).fill(new Frame.Verdict(entry.via[0], unseen));
+            entry.via = Via.NONE;
+        }
+        entry.attention = Attention.NONE;
+    }
+
+    private void tell(Handle result, Frame.Look look, long[] via) {
+        handles.emit(result, Handles.Order.LAZY, new Frame.Unseen(result.name, look, via));
     }
 
     /**
@@ -61,14 +81,24 @@ public record UnseenResults(Handles handles, Supplier<FailureList> failures) {
                 failure.certainty(), failure.type(), failure.message(), failure.origin() + PERHAPS_SEEN);
     }
 
-    /** Notes that an entry is about to settle, and returns whether it must keep its count. */
-    boolean staysUnseen(Entry entry, Outcome outcome) {
+    /** Notes that an entry is about to settle, and to give up its count. */
+    void beforeSettling(Entry entry, Outcome outcome, long[] via) {
         // What waits in a client's session is an idempotency key, which shows the failure to nobody.
         boolean stays = entry.attention == Attention.OWED
                 && outcome instanceof Outcome.Failure
                 && (entry.waiters().isEmpty() || entry.kept > 0);
         entry.attention = stays ? Attention.OWED : Attention.NONE;
-        return stays;
+        if (stays && via.length > 0) {
+            tell(entry.handle, Frame.Look.NOT_YET, Via.NONE);
+        }
+    }
+
+    void hear(Frame.Verdict verdict) {
+        if (verdict.unseen() == null) {
+            failures.get().dropUndoneCall(verdict.place(), true);
+        } else if (!failures.get().addUndoneCall(verdict.place())) {
+            failures.get().add(verdict.unseen());
+        }
     }
 
     /**
@@ -79,11 +109,13 @@ public record UnseenResults(Handles handles, Supplier<FailureList> failures) {
     void follow(Frame.Unseen unseen, Place place, long[] via) {
         Handle next = place.forwarder;
         if (place.value instanceof Outcome.Failure failure) {
-            if (!(unseen.mayRetry() && Via.count(via) == 1 && failures.get().addUndoneCall(unseen.target()))) {
+            if (unseen.look() == Frame.Look.NOT_YET) {
+                failures.get().keepUndoneCall(unseen.target());
+            } else if (!(unseen.look() == Frame.Look.NEVER && Via.count(via) == 1 && failures.get().addUndoneCall(unseen.target()))) {
                 failures.get().add(failure);
             }
         } else if (next != null && Names.isPromise(next.name)) {
-            handles.emit(next, Handles.Order.LAZY, new Frame.Unseen(next.name, unseen.mayRetry(), via));
+            tell(next, unseen.look(), via);
         }
     }
 }

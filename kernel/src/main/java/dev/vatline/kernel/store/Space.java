@@ -111,7 +111,7 @@ public enum Space {
     UNREPORTED(50),
     /** (0, 0): the id of the last batch of repairs. */
     LAST_REPAIR(51),
-    /** (promise, 0): the failure of a call that was undone, until its result's holder has looked or let go. */
+    /** (promise, whether it outlasts the place): the failure of a call that was undone, until its result's holder has looked or let go. */
     UNDONE_CALLS(52),
     /** (vat, 0): where a vat that has moved is, or was sent from here. */
     WHEREABOUTS(53),

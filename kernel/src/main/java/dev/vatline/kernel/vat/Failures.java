@@ -167,8 +167,8 @@ public final class Failures implements FailureList {
             kept.callId = callId;
         }
         if (isWanted) {
-            undone.add(reply.place(), 0, keep(vat.id, kept, failure));
-            replies.fail(reply, isChain ? failure.asNotRun() : failure);
+            undone.add(reply.place(), WITH_PLACE, keep(vat.id, kept, failure));
+            replies.failUndone(reply, isChain ? failure.asNotRun() : failure);
         } else {
             record(vat.id, kept, failure);
         }
@@ -177,7 +177,7 @@ public final class Failures implements FailureList {
 
     @Override
     public boolean addUndoneCall(long promise) {
-        Row row = undone.remove(promise, 0);
+        Row row = takeUndone(promise, true);
         if (row != null) {
             settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), store.encode(row, Row::write)));
         }
@@ -185,8 +185,21 @@ public final class Failures implements FailureList {
     }
 
     @Override
-    public void dropUndoneCall(long promise) {
-        Row row = undone.remove(promise, 0);
+    public void keepUndoneCall(long promise) {
+        Row row = takeUndone(promise, false);
+        if (row != null) {
+            undone.add(promise, KEPT, row);
+        }
+    }
+
+    private @Nullable Row takeUndone(long promise, boolean evenIfKept) {
+        Row row = undone.remove(promise, WITH_PLACE);
+        return row == null && evenIfKept ? undone.remove(promise, KEPT) : row;
+    }
+
+    @Override
+    public void dropUndoneCall(long promise, boolean evenIfKept) {
+        Row row = takeUndone(promise, evenIfKept);
         if (row != null) {
             settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), null));
         }

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.abandon;
 
+import org.junit.jupiter.api.Test;
+import dev.vatline.kernel.store.Space;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -28,6 +31,11 @@ class UnheardFailuresTest {
         /** Fails in a step, or in a call that the step returns, once {@link #open} has run. */
         Promise<Void> pay(boolean failsInACall);
 
+        /** Keeps the result of a call that fails, without a look. */
+        void keep(Bank other);
+
+        void forget();
+
         Bank whenOpen();
 
         Promise<Void> check();
@@ -46,7 +54,18 @@ class UnheardFailuresTest {
 
     static final class Branch extends Durable<BankSteps> implements Bank, BankSteps {
         private final List<Deferred<Bank>> gates = new ArrayList<>();
+        private final List<Promise<Void>> kept = new ArrayList<>();
         private String payment = "";
+
+        @Override
+        public void keep(Bank other) {
+            kept.add(other.check());
+        }
+
+        @Override
+        public void forget() {
+            kept.clear();
+        }
 
         @Override
         public void order(Bank other) {
@@ -130,6 +149,36 @@ class UnheardFailuresTest {
         world.settle();
 
         assertThat(failures()).containsExactly(failsInACall ? "the call bounced" : "the step bounced");
+    }
+
+    @Test
+    void onlyTheUndoneCallsOfLostCallersAreDropped() {
+        Bank survivor = bank("survivor", 1);
+        survivor.keep(bank);
+        world.settle();
+        long saved = world.kernel(0).census().continuations();
+        bank("shop", 2).keep(bank);
+        world.settle();
+        assertThat(world.kernel(0).census().continuations()).isEqualTo(saved + 1);
+
+        site.abandonTheSouth();
+        survivor.forget();
+        world.settle();
+
+        assertThat(world.kernel(0).failures()).singleElement().matches(failure -> failure.object() != Names.NONE);
+        Space.UNDONE_CALLS.forEach(world.rows(0), (key, _) -> fail("%s is left", key));
+    }
+
+    @Test
+    void aFailureThatIsLetGoUnseenIsListedThoughItsCallIsLost() {
+        bank.keep(bank("shop", 2));
+        world.settle();
+        site.abandonTheSouth();
+
+        bank.forget();
+        world.settle();
+
+        assertThat(failures()).containsExactly("the call bounced");
     }
 
     private List<String> failures() {
