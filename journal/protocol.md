@@ -12,7 +12,7 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 |---|---|---|
 | Call | the target's home | A message, or a chain of them, and what to do with the outcome. |
 | Count | the home | Adds to or subtracts from a reference count. |
-| Watch | a promise's home, and onward | Subscribes a kernel. Whoever passes a promise sends this for the recipient. |
+| Watch | a promise's home, and onward | Subscribes a kernel. Whoever passes a promise sends this for the recipient, whose calls [do not wait for it](bug-waits-for-a-region-that-is-cut-off.md). |
 | Resolved | the subscriber, directly | The final outcome. |
 | Close | a promise's home, and onward | A holder is done with the old path. |
 | Splice | the resolved object's home | Holds a holder's direct frames until its calls on the old path have arrived. |

@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.wire.Outcome;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,8 @@ class CutOffKernelTest {
 
     /** By holder and target: the calls that the holder's next one must follow. */
     private final Map<List<Integer>, BitSet> followed = new HashMap<>();
+
+    private boolean isOpenedFirst;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -84,19 +87,84 @@ class CutOffKernelTest {
         assertThat(delivered.cardinality()).isEqualTo(calls.size());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hand", "handTwice", "handOn", "resolve"})
+    void aCallOnAPromiseDoesNotWaitForTheKernelThatPassedItOn(String way) {
+        passWhileCutOff(way);
+
+        assertThat(script.seen).containsExactly("deposit");
+        healAndFinish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hand", "handTwice", "handOn", "resolve"})
+    void aCallOnAPromiseStillFollowsItsGiversCall(String way) {
+        isOpenedFirst = true;
+        passWhileCutOff(way);
+
+        assertThat(script.seen).isEmpty();
+        healAndFinish();
+        assertThat(script.seen).containsExactly("open", "deposit");
+    }
+
+    /** Its copy follows another's call, so its direct call waits for its close along the old path. */
     @Test
-    @ExpectedToFail("a passed promise's calls follow its giver's watch, which carries the recipient's count")
-    void soDoesACallOnAPromise() {
+    void aHolderThatLearnsTheValueFromAnotherDoesNotWaitForItsGiver() {
         Act.MakePromise made = client.makePromise();
-        script.on("hand", play -> play.tell(play.argument(0), "use", play.argument(1)));
+        script.on("hand", play -> play.tell(play.argument(0), "keep", play.argument(1)));
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         script.on("use", play -> play.tell(play.argument(0), "deposit"));
         script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        client.tell(made.promise(), "open");
         client.tell(vats[CUT_OFF], "hand", vats[1], made.promise());
         script.rig.clock.runFor(1000);
         client.resolve(made, vats[0]);
-        script.rig.clock.runFor(10_000);
+        client.await(made.promise());
 
-        assertThat(script.seen).containsExactly("deposit");
+        client.tell(vats[1], "use", made.promise());
+        script.rig.clock.runFor(1000);
+
+        assertThat(script.seen).containsExactly("open", "deposit");
+        healAndFinish();
+    }
+
+    /** The giver's frames reach kernel 1, but not the promise's home. */
+    private void passWhileCutOff(String way) {
+        Act.MakePromise made = client.makePromise();
+        script.on("start", play -> {
+            Act.MakePromise own = play.makePromise();
+            if (way.equals("resolve")) {
+                play.tell(own.promise(), "deposit");
+            }
+            play.tell(play.argument(0), "give", play.self(), play.argument(1), own.resolver());
+        });
+        script.on("give", play -> {
+            long promise = play.argument(1);
+            if (isOpenedFirst) {
+                play.tell(promise, "open");
+            }
+            if (way.equals("handTwice")) {
+                play.tell(play.argument(0), "ignore", promise);
+            }
+            if (way.equals("resolve")) {
+                play.act(new Act.Resolve(play.argument(2), new Outcome.Reference(promise)));
+            } else {
+                play.tell(play.argument(0), way.equals("handOn") ? "handOn" : "use", promise);
+            }
+        });
+        script.on("ignore", _ -> {});
+        script.on("handOn", play -> play.tell(play.makeObject(), "use", play.argument(0)));
+        script.on("use", play -> play.tell(play.argument(0), "deposit"));
+        script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        client.tell(vats[1], "start", vats[CUT_OFF], made.promise());
+        script.rig.clock.runFor(1000);
+        client.resolve(made, vats[0]);
+        script.rig.clock.runFor(10_000);
+    }
+
+    private void healAndFinish() {
+        script.rig.clock.runFor(CUT_MILLIS);
+        script.finish();
     }
 
     private void send(Play play, int to, String word, BitSet passedAfter, long... references) {

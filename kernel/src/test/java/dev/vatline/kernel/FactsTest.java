@@ -118,8 +118,7 @@ class FactsTest {
 
         assertThat(one(0, Range.row(Space.ENTRIES, session, broken), Fact.Holding.class))
                 .returns(true, Fact.Holding::isKept)
-                .as("an unseen failure keeps its place")
-                .returns(true, Fact.Holding::hasPlace)
+                .returns(false, Fact.Holding::hasPlace)
                 .returns("NotCallable: " + Errors.notCallable().message(), Fact.Holding::failure);
         for (long promise : List.of(boxed, same)) {
             Fact.Holding entry = one(0, Range.row(Space.ENTRIES, session, promise), Fact.Holding.class);

@@ -16,6 +16,12 @@ public sealed interface Copy {
     /** More than a copy takes beside its lists, its past and its outcome. */
     int FIXED_BYTES = 48;
 
+    /** The stored forms of a promise's copy. The first has its watch as its fence. */
+    int BEHIND_WATCH = 0;
+
+    int SETTLED = 1;
+    int WITH_FENCE = 2;
+
     long name();
 
     /**
@@ -30,13 +36,14 @@ public sealed interface Copy {
     /**
      * An unresolved promise. The giver has sent a watch for the recipient's kernel, and that added one to its count.
      *
-     * @param watch the position of that watch, which is the copy's fence
+     * @param watch the position of that watch, which the frame that gives the count back must follow
+     * @param fence what all the recipient's frames must follow
      * @param past the calls that the recipient's must follow, or null if there are none
      */
     record OfPromise(
             long name,
             int home,
-            long watch,
+            long watch, long[] fence,
             long ticket,
             @Nullable Past past) implements Copy {}
 
@@ -58,7 +65,7 @@ public sealed interface Copy {
             total += FIXED_BYTES
                     + switch (copies.get(i)) {
                         case OfObject object -> (long) Long.BYTES * object.fence.length;
-                        case OfPromise promise -> promise.past == null ? 0L : Past.BYTES;
+                        case OfPromise promise -> (long) Long.BYTES * promise.fence.length + (promise.past == null ? 0 : Past.BYTES);
                         case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();
                     };
         }
@@ -74,13 +81,15 @@ public sealed interface Copy {
                 }
                 out.number(object.weight).names(object.fence);
             }
-            case OfPromise promise ->
-                out.flag(false)
-                        .number(promise.home)
-                        .name(promise.watch)
-                        .name(promise.ticket)
-                        .optional(promise.past, Past::write);
-            case Settled settled -> settled.outcome.write(out.flag(true).names(settled.via));
+            case OfPromise promise -> {
+                boolean hasFence = promise.fence.length != 1 || promise.fence[0] != promise.watch;
+                out.tag(hasFence ? WITH_FENCE : BEHIND_WATCH).number(promise.home).name(promise.watch);
+                if (hasFence) {
+                    out.names(promise.fence);
+                }
+                out.name(promise.ticket).optional(promise.past, Past::write);
+            }
+            case Settled settled -> settled.outcome.write(out.tag(SETTLED).names(settled.via));
         }
     }
 
@@ -88,13 +97,20 @@ public sealed interface Copy {
         long name = in.name();
         return switch (Names.kind(name)) {
             case OBJECT, RESOLVER -> readObject(name, in);
-            case PROMISE ->
-                in.flag()
-                        ? new Settled(name, in.names(), Answer.readFinal(in))
-                        : new OfPromise(
-                                name, in.below(Names.MAX_KERNELS), in.name(), in.name(), in.optional(Past::read));
+            case PROMISE -> readPromise(name, in);
             case RECORD -> throw new MalformedException(Names.show(name) + " cannot be passed");
         };
+    }
+
+    private static Copy readPromise(long name, Decoder in) {
+        int form = in.below(WITH_FENCE + 1);
+        if (form == SETTLED) {
+            return new Settled(name, in.names(), Answer.readFinal(in));
+        }
+        int home = in.below(Names.MAX_KERNELS);
+        long watch = in.name();
+        long[] fence = form == WITH_FENCE ? in.names() : new long[] {watch};
+        return new OfPromise(name, home, watch, fence, in.name(), in.optional(Past::read));
     }
 
     /** A zero in place of the weight says that a home comes first. Without one, the home is the maker. */

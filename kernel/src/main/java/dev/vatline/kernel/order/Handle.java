@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Copy;
@@ -28,7 +30,7 @@ public final class Handle {
     /** How much of the home's count this handle owns. At most one for a promise, and zero once it is let go. */
     long weight;
 
-    /** The frame that asked the home for more weight, until that weight is added. */
+    /** The frame that asked the home for more weight, until that weight is added. For a promise: the last one that counts this handle or a copy of it. */
     long refill = Position.NONE;
 
     Handle(long name, int home, long[] fence, long weight) {
@@ -43,16 +45,22 @@ public final class Handle {
     }
 
     static Handle of(Copy.OfPromise copy) {
-        return new Handle(copy.name(), copy.home(), Fence.of(copy.watch()), 1);
+        return ofPromise(copy.name(), copy.home(), copy.fence(), copy.watch());
     }
 
     static Handle of(Resolution.Onward onward) {
-        return new Handle(onward.promise(), onward.home(), Fence.of(onward.hold()), 1);
+        return ofPromise(onward.promise(), onward.home(), onward.fence(), onward.hold());
+    }
+
+    private static Handle ofPromise(long promise, int home, long[] fence, long counted) {
+        Handle handle = new Handle(promise, home, fence, 1);
+        handle.refill = Via.contains(fence, counted) ? Position.NONE : counted;
+        return handle;
     }
 
     /** Its weight, with the refill that it has asked for. */
     long wholeWeight() {
-        return weight + (refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT);
+        return weight + (refill == Position.NONE || Names.isPromise(name) ? 0 : Handles.REFILL_WEIGHT);
     }
 
     /** What the next frame, and whoever is given this reference, must follow. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
@@ -175,9 +176,23 @@ public final class Handles {
     }
 
     /** Forks a promise's handle, for a place that will forward to it. */
-    Resolution.Onward fork(Handle handle) {
-        long hold = emit(handle, Order.FENCED, new Frame.Count(handle.name, 1));
-        return new Resolution.Onward(handle.name, handle.home, hold);
+    Resolution.Onward fork(Handle handle, boolean isForThisKernel) {
+        long hold = emit(handle, Order.ASIDE, new Frame.Count(handle.name, 1));
+        return isForThisKernel
+                ? new Resolution.Onward(handle.name, handle.home, hold)
+                : new Resolution.Onward(handle.name, handle.home, hold, handle.fence(), false);
+    }
+
+    /**
+     * Subscribes and counts a promise's new holder, and returns that frame's position. No call follows it, since the giver's
+     * own count keeps the place meanwhile. It follows the giver's own watch: a value that holds its own promise starts a new
+     * watch with each answer, until that first one has been answered.
+     */
+    long watchFor(Handle handle, Watcher watcher) {
+        handle.prune(links);
+        handle.refill = links.post(handle.home, Fence.with(handle.followed(), handle.refill), true)
+                .fill(new Frame.Watch(handle.name, true, watcher));
+        return handle.refill;
     }
 
     /** Adds a copy of the same object to a handle. */
@@ -233,15 +248,28 @@ public final class Handles {
             steer(handle);
         }
         long weight = handle.wholeWeight();
-        handle.weight = 0;
-        handle.refill = Position.NONE;
+        giveUp(handle);
         return emit(handle, Order.LAZY, new Frame.Count(handle.name, -weight));
     }
 
     /** Gives up a promise's handle together with its watch, and returns the position of that frame. */
     long close(Handle handle, long ticket, Frame.Reach reach) {
-        handle.weight = 0;
+        if (reach == Frame.Reach.MARKER && handle.refill != Position.NONE) {
+            // Direct calls wait for the marker, so it must not wait for the giver.
+            emit(handle, Order.ASIDE, new Frame.Close(handle.name, false, ticket, reach, Via.NONE));
+            return close(handle, ticket, Frame.Reach.WATCH);
+        }
+        giveUp(handle);
         return emit(handle, orderOf(reach), new Frame.Close(handle.name, true, ticket, reach, Via.NONE));
+    }
+
+    /** Readies a handle for its last frame, which must not subtract a count before the giver has added it. */
+    private static void giveUp(Handle handle) {
+        if (Names.isPromise(handle.name) && handle.refill != Position.NONE) {
+            handle.setFence(Fence.with(handle.fence(), handle.refill));
+        }
+        handle.weight = 0;
+        handle.refill = Position.NONE;
     }
 
     static Order orderOf(Frame.Reach reach) {

@@ -61,9 +61,9 @@ public record Packing(Store store, Handles handles, CLists clists, Transit trans
     }
 
     /** Forks an unresolved promise, for a place to forward to. Null for any other outcome. */
-    Resolution.@Nullable Onward onward(long holder, Known known) {
+    Resolution.@Nullable Onward onward(long holder, Known known, boolean isForThisKernel) {
         return known.outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)
-                ? handles.fork(clists.use(holder, name).handle)
+                ? handles.fork(clists.use(holder, name).handle, isForThisKernel)
                 : null;
     }
 

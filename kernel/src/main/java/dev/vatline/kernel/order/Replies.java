@@ -172,7 +172,7 @@ public record Replies(
 
     /** Packs an outcome for a place in this kernel, which must take it within this step. */
     Resolution resolution(long vat, Packing.Known known) {
-        Resolution onward = packing.onward(vat, known);
+        Resolution onward = packing.onward(vat, known, true);
         return onward != null ? onward : packing.answer(vat, known, new Carrier(store.kernel(), Position.NONE));
     }
 

@@ -212,7 +212,7 @@ public final class Sending {
     /** The same. {@code isYounger} says that the outcome is a promise that was made after the resolver's. */
     public void resolve(long vat, long resolver, Outcome outcome, boolean isYounger) {
         Packing.Known known = packing.follow(vat, outcome);
-        Resolution.Onward forked = packing.onward(vat, known);
+        Resolution.Onward forked = packing.onward(vat, known, Names.maker(resolver) == self);
         Resolution onward = forked != null && isYounger ? forked.asYounger() : forked;
         Envelope envelope = handles.post(clists.use(vat, resolver).handle, Handles.Order.FENCED);
         envelope.fill(new Frame.Resolve(

@@ -182,8 +182,8 @@ public final class Transit {
     Copy.OfPromise pass(Handle handle, @Nullable Past past, Carrier carrier) {
         long ticket = store.fresh(Names.Kind.RECORD);
         Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE, false);
-        long watch = handles.emit(handle, Handles.Order.FENCED, new Frame.Watch(handle.name, true, watcher));
-        return new Copy.OfPromise(handle.name, handle.home, watch, ticket, past);
+        long watch = handles.watchFor(handle, watcher);
+        return new Copy.OfPromise(handle.name, handle.home, watch, handle.fence(), ticket, past);
     }
 
     /** Lets go of copies that nobody will adopt. */
