@@ -1,5 +1,8 @@
 package dev.vatline.kernel;
 
+import org.junit.jupiter.api.Test;
+import dev.vatline.base.Names;
+import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ann keeps the result of a call that fails at Bob, at once or after a tail call. */
 class KeptFailuresTest {
-    private final Script script = new Script();
+    private final Script script = new Script(new Settings(64, 100, 900, 3_600_000, 3_600_000, 3_600_000));
     private final Caller client = script.client;
     private final long cy = script.vat("cy", 0);
     private final long ann = script.vat("ann", 1);
@@ -87,6 +90,22 @@ class KeptFailuresTest {
         assertThat(script.kernel(2).census().places()).isOne();
         assertThat(script.kernel(2).failures()).hasSize(verdict.equals("look") ? 0 : 1);
         assertThat(script.kernel(2).census().continuations()).isEqualTo(script.kernel(2).failures().size());
+    }
+
+    /** Its row leaves the small cache while the vat is copied, and is read again for the chain that comes with the cut. */
+    @Test
+    void aLargeFailedChainCanBeRetriedAfterItsVatHasMoved() {
+        long open = client.makePromise().promise();
+        long first = client.line.fresh(Names.Kind.PROMISE);
+        client.send(
+                new Act.Send(bob, padded("pay", 300_000), first),
+                new Act.Send(first, value("next", open), Names.NONE));
+        script.settle();
+
+        client.await(script.move(bob, 2, 1));
+
+        assertOneRetryRunsAt(1);
+        client.await(script.move(bob, 1, 2));
     }
 
     private void keep(int tailCalls) {

@@ -176,7 +176,10 @@ public final class Continuations {
     }
 
     public void replaceChain(long vat, long id, Steps chain) {
-        Objects.requireNonNull(continuations.edit(vat, id)).chain = chain;
+        Continuation call = Objects.requireNonNull(continuations.edit(vat, id));
+        call.chain = chain;
+        // The old one may be in a blob that the row no longer mentions.
+        call.message = chain.first().value();
     }
 
     /** Acts on the alarm of a continuation whose vat runs here. */
