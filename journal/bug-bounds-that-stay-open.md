@@ -1,6 +1,6 @@
 # Five limits that were weighed and left
 
-Found by: a model that read the code. Later mended: [convoys](convoys.md), [many senders](many-senders.md), [failed results](ignored-results.md).
+Found by: a model that read the code. Later mended: [convoys](convoys.md), [many senders](many-senders.md), [failed results](ignored-results.md) and [deadlocks](cycles.md#promises-that-wait-for-each-other-through-steps). The tests named here have moved.
 
 | What | Why it stays | Test, expected to fail |
 |---|---|---|

@@ -613,3 +613,11 @@ Another model that made none of them read what the second reading left out, and 
 | Random runs with a lone node or a second failure (456f4ce5) | **Weaker about going on**, since the operator may now override, and a lone node's clock is spared. Both match stated limits, and the oracle is unchanged. |
 | Permits and notes in memory (07de1529, fbb5ec8f) | The log's tests and `SecondFailureTest` are as they were before 8ccbd4ca. |
 | `MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` | Back to the form of 2836c65f, which is **weaker than its name**. There its backlog is one entry, and 3 of its 11 planned crashes happen. The form that was undone had 12,000 entries, and 5 crashes. |
+
+## When chains, pacing, failed results and deadlocks were mended
+
+| Change | Verdict |
+|---|---|
+| `OpenBugsTest` is gone | Its cases are ordinary tests in `DeepPipelinesTest`, `ManySendersTest`, `KeptFailuresTest` and `DeadlocksTest`, with the same bounds. The last runs the search itself in place of waiting an hour, since bare kernels have no map's leader. |
+| `CutOffKernelTest.soDoesACallOnAPromise`, `LoopCostsTest.oneThatKeeps*` | Renamed, with more cases and the same demands. |
+| `FactsTest.aSettledPromiseShows*` | It demanded that an unseen failure keeps its place, and now that it does not. |

@@ -1,6 +1,6 @@
 # Finding cycles in bounded space
 
-There are four kinds, and each has its own answer. The first three were chosen by reasoning, and then checked by the random programs.
+There are five kinds, and each has its own answer. The first three were chosen by reasoning, and then checked by the random programs.
 
 **Promises resolved to each other.** A frame's `via` finds these. Only places that a program can name are listed, since every
 cycle is closed by a program resolving to something that it holds. If a cycle has no watcher, no frame would ever go round
@@ -51,3 +51,23 @@ On three real nodes and eight cores of a busy machine, `cycles` took 4.5 s for 1
 
 **Left.** The graph is in one node's memory, so a cluster with millions of objects needs the command. Marking within each kernel first would lift that. What a search costs calls has not been measured.
 A ring with a timer that always sets another is alive.
+
+## Promises that wait for each other through steps
+
+Ann's step awaits Bob's result, and his awaits the promise that hers would resolve. No frame goes round, so nothing found that, and both waited for ever.
+
+| Option | Why not, or why |
+|---|---|
+| Probes from step to step | Each wait would cost frames, and a probe cannot know that nobody else has the resolver. |
+| A timeout on every step | A promise may rightly wait for years. |
+| Use the cut that the search for objects has | Chosen. A call pays nothing, but the error comes up to an hour late. |
+
+These were compared on paper. `WaitGraph` has promises, resolvers, steps and watchers. A watcher at rest lies in the place that will answer it, so forwarders need no edges, and a result with no place needs no case of its own.
+As with objects, whatever is not fully explained can go on: a resolver's weight, an entry's mentions, a watcher on its way, a moving vat. The one thing that no count shows is a resolution in a frame, so frames' targets are read.
+
+One promise of each ring is broken. Breaking all that are stuck would fail bystanders, and steps that could handle the failure. That promise may be a step's result, and the step then still runs, so the certainty is unknown.
+The same search ends a cycle through two runs of over 256 tail calls.
+
+The waits take memory too. If they do not fit, they are left out with a warning, and objects are collected as before.
+
+The kernel's random programs always end, so their runs demand that a search in their midst finds nothing. `DeadlockSearchTest` mixes real knots with ones that a travelling resolver rescues, among moves and faults.

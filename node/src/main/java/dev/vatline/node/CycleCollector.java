@@ -17,6 +17,7 @@ final class CycleCollector {
     private static final Logger LOG = LoggerFactory.getLogger(CycleCollector.class);
 
     private static final int HEAP_SHARE = 8;
+    private static final int SHOWN = 3;
 
     /** The node's own requests are all answered sooner, unless it has stopped. */
     private static final long PATIENCE_SECONDS = 30;
@@ -53,7 +54,13 @@ final class CycleCollector {
             Probe probe = new Probe(node.administration(), CycleCollector::await, (_, _) -> {});
             var search = new Cycles.Search(
                     new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
-            long objects = Cycles.collect(probe, search, 0).objectCount();
+            Cycles found = Cycles.collect(probe, search, SHOWN);
+            long objects = found.objectCount();
+            if (found.deadlockCount() > 0) {
+                LOG.warn("Broke {}, at promises such as {}", Words.count(found.deadlockCount(), "deadlock"), found.deadlocks());
+            } else if (!found.hasSearchedDeadlocks()) {
+                LOG.warn("Too many promises are open to search them for deadlocks. See `vatline cycles --help`");
+            }
             if (objects > 0) {
                 LOG.info("Collected {} that only cycles held", Words.count(objects, "object"));
             }

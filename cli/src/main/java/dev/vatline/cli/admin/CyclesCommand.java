@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 /** {@code vatline cycles}. */
 @Command(
         name = "cycles",
-        description = "Find objects that are kept alive only by a cycle, across kernels.",
+        description = "Find objects that are kept alive only by a cycle, and promises that wait for themselves.",
         footer = {
             "",
             "It reads every reference in the cluster, at one consistent cut. The node that leads",
@@ -33,7 +33,7 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
 
     // Frees dead cycles before the next automatic search, which is an hour away by default. Off, so that asking changes
     // nothing. Turn it on when the space is needed now. Its gain was not measured. See journal/diagnosis.md.
-    @Option(names = "--collect", description = "Collect them now.")
+    @Option(names = "--collect", description = "Collect the objects now, and break one promise of each deadlock.")
     private boolean collects;
 
     @Override
@@ -60,10 +60,15 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
                             member.object(), member.vat(), member.className(), String.join(" ", member.holds())));
             System.out.print(columns);
         }
+        if (!found.hasSearchedDeadlocks()) {
+            say("Too many promises are open to search them for deadlocks. Set VATLINE_JAVA_OPTIONS to a larger -Xmx.");
+        } else if (found.deadlockCount() > 0) {
+            say((collects ? "Broke " : "Found ") + Words.count(found.deadlockCount(), "deadlock") + ", at promises such as " + String.join(" ", found.deadlocks()));
+        }
     }
 
     @Override
     int exitCode(Cycles found) {
-        return collects || found.groupCount() == 0 ? ExitCode.OK : ATTENTION;
+        return collects || found.groupCount() + found.deadlockCount() == 0 ? ExitCode.OK : ATTENTION;
     }
 }

@@ -1,8 +1,10 @@
 package dev.vatline.kernel.examine;
 
-/** What one row of a consistent cut says about which objects are alive. See {@link ObjectGraph}. */
+import dev.vatline.kernel.store.Key;
+
+/** What one row of a consistent cut says about which objects are alive, or what waits for what. See {@link ObjectGraph} and {@link WaitGraph}. */
 public sealed interface GraphFact {
-    /** Something is on its way to this object. */
+    /** Something is on its way to this object or resolver. */
     record Alive(long name) implements GraphFact {}
 
     /** A vat whose rows may be in two kernels, or in none. */
@@ -20,4 +22,13 @@ public sealed interface GraphFact {
 
     /** What an object's fields, or one row of its tables, mention. */
     record Mentioned(long owner, long[] names) implements GraphFact {}
+
+    /** Something that can go on if any of its {@code parts} can. A part that no {@link Waits} explains always can. */
+    record Shared(Key node, long parts) implements GraphFact {}
+
+    /** A step with no timeout, which runs once {@code missing} of its waits have ended. */
+    record Step(Key node, long vat, long missing) implements GraphFact {}
+
+    /** Some of a node's parts go on only if another node does. */
+    record Waits(Key node, Key on, long parts) implements GraphFact {}
 }

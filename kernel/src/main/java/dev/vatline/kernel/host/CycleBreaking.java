@@ -1,5 +1,7 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.order.Places;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
@@ -10,10 +12,10 @@ import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Value;
 
 /**
- * Empties objects that nothing can reach. They then hold nothing, so their counts free them as they free any other. It can
- * stop anywhere and be done twice, and whatever is left is found again by the next search.
+ * Empties objects that nothing can reach, so that their counts free them as they free any other, and breaks promises that
+ * wait for themselves. It can stop anywhere and be done twice, and whatever is left is found again by the next search.
  */
-public record CycleBreaking(Store store, Vats vats, MoveTables moves, Heap heap, Exports exports) {
+public record CycleBreaking(Store store, Vats vats, MoveTables moves, Heap heap, Exports exports, Places places) {
     private static final int MOST_STEPS = 64;
 
     /** Returns how many of the first objects it has finished with. One whose vat has begun to move is passed over. */
@@ -27,6 +29,10 @@ public record CycleBreaking(Store store, Vats vats, MoveTables moves, Heap heap,
     }
 
     private boolean step(long object) {
+        if (Names.isPromise(object)) {
+            places.settle(object, Errors.deadlock());
+            return true;
+        }
         Export export = Names.isHost(object) ? null : exports.find(object);
         if (export == null) {
             return true;

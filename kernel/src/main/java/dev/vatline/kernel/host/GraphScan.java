@@ -1,5 +1,11 @@
 package dev.vatline.kernel.host;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import dev.vatline.kernel.examine.WaitGraph;
+import dev.vatline.kernel.order.WaitRows;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.wire.Act;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
@@ -32,7 +38,7 @@ public final class GraphScan {
     public List<GraphFact> read(List<Rows.Row> rows) {
         return rows.stream()
                 .filter(row -> Byte.toUnsignedInt(row.key()[0]) < SPACES)
-                .flatMap(row -> read(row).stream())
+                .flatMap(row -> Stream.concat(read(row).stream(), waits(row).stream()))
                 .toList();
     }
 
@@ -46,8 +52,8 @@ public final class GraphScan {
      * could send a message to has a count or a weight for that.
      */
     private List<GraphFact> read(Rows.Row row) {
-        Key key = Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES));
-        Decoder in = UnreadBlob.open(row.value(), _ -> new byte[0]);
+        Key key = keyOf(row);
+        Decoder in = open(row);
         return switch (Space.of(row.key())) {
             case OUTBOXES -> targets(frames.bundle(key, row.value()));
             case BLOBS -> targets(frames.blob(key, row.value()));
@@ -123,10 +129,45 @@ public final class GraphScan {
         };
     }
 
+    /** A kind of row that is passed over here only hides a deadlock. */
+    private static List<GraphFact> waits(Rows.Row row) {
+        List<GraphFact> facts = new ArrayList<>(0);
+        if (Space.of(row.key()) == Space.CONTINUATIONS) {
+            step(keyOf(row).major(), WaitGraph.nodeOf(keyOf(row).minor()), Continuation.read(open(row)), facts);
+        } else {
+            new WaitRows(facts::add).read(Space.of(row.key()), keyOf(row), open(row));
+        }
+        return facts;
+    }
+
+    /** A host can cancel its steps. */
+    private static void step(long vat, Key node, Continuation step, List<GraphFact> facts) {
+        if (step.missing == 0 || step.deadlineMillis != Act.Await.NEVER || Names.isSystemVat(vat)) {
+            return;
+        }
+        facts.add(new GraphFact.Step(node, vat, step.missing));
+        if (step.impliesEntry) {
+            facts.add(new GraphFact.Waits(node, new Key(vat, step.promises[0]), 1));
+        }
+        for (long name : step.message.references()) {
+            if (Names.kind(name) == Names.Kind.RESOLVER) {
+                facts.add(new GraphFact.Waits(new Key(vat, name), node, 1));
+            }
+        }
+    }
+
+    private static Key keyOf(Rows.Row row) {
+        return Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES));
+    }
+
+    private static Decoder open(Rows.Row row) {
+        return UnreadBlob.open(row.value(), _ -> new byte[0]);
+    }
+
     private static List<GraphFact> targets(List<Envelope> envelopes) {
         return envelopes.stream()
-                .mapToLong(envelope -> MoveFrame.objectOf(envelope.frame()))
-                .filter(object -> object != Names.NONE)
+                .mapToLong(envelope -> envelope.frame().target())
+                .filter(name -> name != Names.NONE && !Names.isPromise(name))
                 .distinct()
                 .<GraphFact>mapToObj(GraphFact.Alive::new)
                 .toList();

@@ -140,7 +140,7 @@ public final class Hosting {
         turns.residents = new Residents(vats, heap, sessions, protocol.homes);
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
-        cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
+        cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
         Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         vats.firstMail = lookahead::expect;
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);

@@ -51,6 +51,10 @@ public final class Errors {
         return notRun("Cycle", "the call was waiting for its own result");
     }
 
+    public static Outcome.Failure deadlock() {
+        return unknown("Cycle", "the promise could be resolved only by steps or calls that were waiting for it");
+    }
+
     public static Outcome.Failure cycle() {
         return unknown("Cycle", "the promise was resolved to itself, directly or through other promises");
     }

@@ -44,7 +44,7 @@ public final class Continuation {
     public long sinceMillis;
 
     /** Whether its one promise has no entry yet. See {@link ImpliedEntries}. */
-    boolean impliesEntry;
+    public boolean impliesEntry;
 
     /** Whether it has come from another kernel with such a promise. */
     boolean hasMoved;

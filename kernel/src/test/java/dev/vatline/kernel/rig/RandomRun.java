@@ -128,6 +128,9 @@ public final class RandomRun {
             if (plan.weather().isEmpty() && round % 50 == 49) {
                 countUnderLoad();
             }
+            if (round % 8 == 7 && !Deadlocks.find(rig).isEmpty()) {
+                throw new AssertionError("these programs always end, but a search found " + Deadlocks.find(rig));
+            }
             strike();
             if (round == lullAt && !plan.weather().isEmpty()) {
                 checkLull();

@@ -18,8 +18,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Objects that nothing can reach, and that counts cannot free because they hold each other, as one consistent cut shows them. */
-public record Cycles(List<Group> cycles, long groupCount, long objectCount, long rowsRead) {
+/**
+ * Objects that nothing can reach, and that counts cannot free because they hold each other, and promises that wait for
+ * themselves, as one consistent cut shows them.
+ *
+ * @param deadlocks one promise of each of the first few
+ * @param hasSearchedDeadlocks false if the open promises did not fit in memory beside the objects
+ */
+public record Cycles(List<Group> cycles, long groupCount, long objectCount, List<String> deadlocks, long deadlockCount, boolean hasSearchedDeadlocks, long rowsRead) {
     private static final int BATCH_OBJECTS = 64;
     private static final int SHOWN_MEMBERS = 20;
 
@@ -39,20 +45,27 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
 
     /** The largest {@code limit} groups. It needs every kernel, since any of them could hold the one live reference. */
     public static Cycles find(Probe probe, Search search, int limit) {
-        ObjectGraph graph = GraphCut.read(probe, search.random, search.heapBytes);
-        return describe(probe, graph, garbage(graph), limit);
+        GraphCut cut = GraphCut.read(probe, search.random, search.heapBytes);
+        return describe(probe, cut, garbage(cut.graph), deadlocked(cut).keySet(), limit);
     }
 
-    /** As {@link #find}, and then has them all collected. It can be stopped anywhere. */
+    /** As {@link #find}, and then has them all collected or broken. It can be stopped anywhere. */
     public static Cycles collect(Probe probe, Search search, int limit) {
-        ObjectGraph graph = GraphCut.read(probe, search.random, search.heapBytes);
-        Map<Long, Set<Long>> garbage = garbage(graph);
-        Cycles found = describe(probe, graph, garbage, limit);
+        GraphCut cut = GraphCut.read(probe, search.random, search.heapBytes);
+        Map<Long, Set<Long>> garbage = garbage(cut.graph);
+        Map<Long, Integer> homes = deadlocked(cut);
+        Cycles found = describe(probe, cut, garbage, homes.keySet(), limit);
         garbage.keySet().stream()
                 .filter(name -> Names.kind(name) == Names.Kind.OBJECT)
-                .collect(Collectors.groupingBy(graph::kernelOf, TreeMap::new, Collectors.toList()))
+                .forEach(object -> homes.put(object, cut.graph.kernelOf(object)));
+        homes.keySet().stream()
+                .collect(Collectors.groupingBy(homes::get, TreeMap::new, Collectors.toList()))
                 .forEach((kernel, objects) -> empty(probe, kernel, objects));
         return found;
+    }
+
+    private static Map<Long, Integer> deadlocked(GraphCut cut) {
+        return cut.waits == null ? new TreeMap<>() : cut.waits.deadlocked();
     }
 
     private static void empty(Probe probe, int kernel, List<Long> objects) {
@@ -68,7 +81,8 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
         }
     }
 
-    private static Cycles describe(Probe probe, ObjectGraph graph, Map<Long, Set<Long>> garbage, int limit) {
+    private static Cycles describe(Probe probe, GraphCut cut, Map<Long, Set<Long>> garbage, Set<Long> deadlocked, int limit) {
+        ObjectGraph graph = cut.graph;
         List<List<Long>> groups = groups(garbage);
         List<List<Long>> shown = groups.stream()
                 .sorted(Comparator.comparingInt(group -> -group.size()))
@@ -91,6 +105,9 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
                         .toList(),
                 groups.size(),
                 groups.stream().mapToLong(List::size).sum(),
+                deadlocked.stream().limit(limit).map(Names::show).toList(),
+                deadlocked.size(),
+                cut.waits != null,
                 probe.rowsRead());
     }
 

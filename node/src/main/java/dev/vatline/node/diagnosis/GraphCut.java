@@ -1,5 +1,8 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.kernel.examine.WaitGraph;
+import dev.vatline.kernel.examine.GraphFact;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -13,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Reads the graph of all objects at one consistent cut, which is made as a backup's is. It blocks. */
+/** Reads the graphs of all objects and waits at one consistent cut, which is made as a backup's is. It blocks. */
 final class GraphCut {
     private static final int KERNELS_AT_ONCE = 16;
     private static final int MOST_ATTEMPTS = 5;
@@ -24,7 +27,12 @@ final class GraphCut {
     private final Probe probe;
     private final long id;
     private final Map<Integer, Integer> terms;
-    private final ObjectGraph graph = new ObjectGraph();
+    final ObjectGraph graph = new ObjectGraph();
+
+    /** Null if it did not fit beside the objects. */
+    @Nullable
+    WaitGraph waits = new WaitGraph();
+
     private final Map<Integer, Long> partsRead = new HashMap<>();
     private final long heapBytes;
 
@@ -41,7 +49,7 @@ final class GraphCut {
      * @param random a number that no other search has had
      * @param heapBytes how much memory the graph may take
      */
-    static ObjectGraph read(Probe probe, long random, long heapBytes) {
+    static GraphCut read(Probe probe, long random, long heapBytes) {
         SplittableRandom ids = new SplittableRandom(random);
         Map<Integer, Integer> terms = probe.currentTerms();
         for (int attempt = 1; ; attempt++) {
@@ -57,7 +65,7 @@ final class GraphCut {
         }
     }
 
-    private static ObjectGraph read(GraphCut cut) {
+    private static GraphCut read(GraphCut cut) {
         List<Integer> leaderless = cut.probe.kernels().stream()
                 .filter(kernel -> !cut.terms.containsKey(kernel))
                 .toList();
@@ -68,7 +76,7 @@ final class GraphCut {
             List.of(Step.PREPARE, Step.CUT, Step.CONFIRM).forEach(cut::askAll);
             cut.checkKernels();
             cut.askAll(Step.READ);
-            return cut.graph;
+            return cut;
         } finally {
             cut.askAll(Step.END);
         }
@@ -111,6 +119,12 @@ final class GraphCut {
             throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
         }
         part.facts().forEach(fact -> graph.add(kernel, fact));
+        if (waits != null) {
+            for (GraphFact fact : part.facts()) {
+                waits.add(kernel, fact);
+            }
+            waits = graph.size() + waits.size() > heapBytes / ITEM_BYTES ? null : waits;
+        }
         probe.noteRows(part.rows());
         if (graph.size() > heapBytes / ITEM_BYTES) {
             throw new IllegalStateException(

@@ -1,0 +1,139 @@
+package dev.vatline.simulator.diagnosis;
+
+import java.util.ArrayList;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Resolver;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Settings;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.node.admin.Administration;
+import dev.vatline.node.diagnosis.Cycles;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
+import dev.vatline.values.directory.Move;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Searches run while vats move and nodes fail. {@code -Dseeds} runs more storms. */
+class DeadlockSearchTest {
+    private static final int VATS = 4;
+    private static final int KNOTS = 16;
+
+    interface Desk extends Remote {
+        /** Has two desks wait for each other. With hops, a copy of one resolver also goes round the desks, and is then used. */
+        Promise<String> knot(List<Desk> desks, int hops);
+
+        Promise<String> echo(Promise<String> text);
+
+        void rescue(Resolver<String> resolver, List<Desk> desks, int hops);
+    }
+
+    interface DeskSteps {
+        Promise<String> repeat(Promise<String> text);
+
+        void decide(Resolver<String> resolver, Promise<String> text);
+    }
+
+    static final class Clerk extends Durable<DeskSteps> implements Desk, DeskSteps {
+        @Override
+        public Promise<String> knot(List<Desk> desks, int hops) {
+            Deferred<String> own = newPromise();
+            Promise<String> echoed = desks.getFirst().echo(own.promise());
+            after(echoed).decide(own.resolver(), echoed);
+            if (hops > 0) {
+                rescue(own.resolver(), desks, hops);
+            }
+            return own.promise();
+        }
+
+        @Override
+        public Promise<String> echo(Promise<String> text) {
+            return after(text).repeat(text);
+        }
+
+        @Override
+        public void rescue(Resolver<String> resolver, List<Desk> desks, int hops) {
+            if (hops == 0) {
+                resolver.resolve("rescued");
+            } else {
+                desks.get(hops % desks.size()).rescue(resolver, desks, hops - 1);
+            }
+        }
+
+        @Override
+        public Promise<String> repeat(Promise<String> text) {
+            return text;
+        }
+
+        @Override
+        public void decide(Resolver<String> resolver, Promise<String> text) {
+            resolver.forward(text);
+        }
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("seeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyDeadlockEndsWithAnErrorAndNoOtherWaitDoes(long seed) {
+        World world = World.plan().seed(seed).nodesPerRegion(1).spreadReplicas().start();
+        Client client = world.client("east");
+        SplittableRandom dice = world.random();
+        List<Desk> desks = IntStream.range(0, VATS)
+                .mapToObj(vat -> client.await(client.create("v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat % 3))))
+                .toList();
+        AdminClient operator = world.operator("west");
+        Runnable search = () -> Cycles.collect(new Probe(operator, world::await, (_, _) -> {}), new Cycles.Search(dice.nextLong(), 1 << 24), 0);
+        if (seed % 2 == 0) {
+            world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofSeconds(2));
+        }
+        List<Promise<String>> results = new ArrayList<>();
+        for (int knot = 0; knot < KNOTS; knot++) {
+            results.add(desks.get(dice.nextInt(VATS)).knot(desks, knot % 2 * dice.nextInt(1, 40)));
+            var _ = client.future(client.frontDesk().move(Move.to("v" + dice.nextInt(VATS), dice.nextInt(3), Move.Authority.FORCED)));
+            world.run(Duration.ofMillis(dice.nextInt(200)));
+            try {
+                search.run();
+            } catch (IllegalStateException underFaults) {
+                assertThat(seed % 2).as(underFaults.getMessage()).isZero();
+            }
+        }
+        world.heal();
+        world.run(Duration.ofSeconds(30));
+        search.run();
+        world.settle();
+
+        for (int knot = 0; knot < KNOTS; knot += 2) {
+            assertThat(results.get(knot).failure().map(Failure::type)).contains("Cycle");
+            assertThat(results.get(knot + 1).get()).isEqualTo("rescued");
+        }
+        assertThat(world.census().promiseEntries()).isZero();
+    }
+}
