@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import dev.vatline.wire.Outcome;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kernel 2 is cut off from one neighbour and soon from the other. Which calls between those two then wait? */
 class CutOffKernelTest {

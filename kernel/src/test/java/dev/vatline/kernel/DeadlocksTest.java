@@ -88,7 +88,14 @@ class DeadlocksTest {
 
     @Test
     void twoLongRunsOfTailCallsThatReturnEachOthersResultsFail() {
-        script.on("go", play -> play.returns(play.number() == 0 ? play.argument(1) : play.call(play.argument(0), value("go " + (play.number() - 1), play.self(), play.argument(1)))));
+        script.on(
+                "go",
+                play -> play.returns(
+                        play.number() == 0
+                                ? play.argument(1)
+                                : play.call(
+                                        play.argument(0),
+                                        value("go " + (play.number() - 1), play.self(), play.argument(1)))));
         Act.MakePromise loop = client.makePromise();
         long one = client.call(ann, value("go 300", bob, loop.promise()));
         client.resolve(loop, client.call(ann, value("go 300", bob, one)));
@@ -114,7 +121,12 @@ class DeadlocksTest {
     void nothingBreaksWhileItsResolverCanStillBeUsed(String way) {
         script.on("knot", play -> {
             Act.MakePromise own = play.makePromise();
-            await(play, own, way.equals("timeout") ? play.delivery.timeMillis() + 60_000 : Act.Await.NEVER, 1, own.promise());
+            await(
+                    play,
+                    own,
+                    way.equals("timeout") ? play.delivery.timeMillis() + 60_000 : Act.Await.NEVER,
+                    1,
+                    own.promise());
             if (way.equals("field")) {
                 play.act(new Act.Save(play.self(), value("", own.resolver())));
             } else if (way.equals("message")) {

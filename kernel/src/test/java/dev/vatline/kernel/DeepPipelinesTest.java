@@ -1,7 +1,5 @@
 package dev.vatline.kernel;
 
-import java.util.function.IntUnaryOperator;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,10 +12,12 @@ import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The work of a pipeline grows with its depth, and not with the square of it. */
@@ -190,7 +190,8 @@ class DeepPipelinesTest {
         long target = first;
         for (int hop = 0; hop < depth; hop++) {
             long result = client.line.fresh(Names.Kind.PROMISE);
-            acts.add(new Act.Send(target, padded("hop " + hop + " ", messageBytes.applyAsInt(hop), next.applyAsLong(hop)), result));
+            acts.add(new Act.Send(
+                    target, padded("hop " + hop + " ", messageBytes.applyAsInt(hop), next.applyAsLong(hop)), result));
             if (!isFolded || hop == depth - 1) {
                 acts.add(new Act.Keep(result));
             }

@@ -64,7 +64,12 @@ class FormatsTest {
     private static final Copy OF_OBJECT =
             new Copy.OfObject(OBJECT, Names.maker(OBJECT), 9, new long[] {POSITION, POSITION - 1});
     private static final Copy OF_PROMISE = new Copy.OfPromise(
-            PROMISE, Names.MAX_KERNELS - 1, POSITION, new long[] {POSITION - 1}, TICKET, new Past(VAT, new Call.Tag(TICKET - 4, Long.MAX_VALUE)));
+            PROMISE,
+            Names.MAX_KERNELS - 1,
+            POSITION,
+            new long[] {POSITION - 1},
+            TICKET,
+            new Past(VAT, new Call.Tag(TICKET - 4, Long.MAX_VALUE)));
     private static final Copy OF_SETTLED = new Copy.Settled(SETTLED, VIA, new Outcome.Reference(OBJECT));
     private static final Parcel PARCEL =
             new Parcel(value("m", SETTLED, PROMISE), List.of(OF_OBJECT, OF_PROMISE, OF_SETTLED));
@@ -88,11 +93,12 @@ class FormatsTest {
                 new Frame.Resolved(VAT, TICKET, Answer.of(FAILURE)),
                 new Frame.Close(PROMISE, true, TICKET, Frame.Reach.MARKER, VIA),
                 new Frame.Splice(OBJECT, TICKET, Frame.Splice.UNTIL_CLOSED),
-                new Frame.Resolve(RESOLVER, new Resolution.Onward(PROMISE, 16, POSITION, new long[] {POSITION - 1}, true)),
+                new Frame.Resolve(
+                        RESOLVER, new Resolution.Onward(PROMISE, 16, POSITION, new long[] {POSITION - 1}, true)),
                 new Frame.Resolve(RESOLVER, new Answer(new Outcome.Reference(OBJECT), List.of(OF_OBJECT), VIA)),
                 new Frame.Credit(CHARGE, true),
                 new Frame.Unseen(PROMISE, Frame.Look.NOT_YET, VIA),
- new Frame.Verdict(PROMISE, FAILURE));
+                new Frame.Verdict(PROMISE, FAILURE));
     }
 
     @ParameterizedTest
@@ -159,7 +165,7 @@ class FormatsTest {
                         tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
                         tuple("CREDIT", 0L, 0L, 0L, 0),
                         tuple("CLOSE", PROMISE, 0L, 0L, 0),
- tuple("CLOSE", 0L, 0L, 0L, 0));
+                        tuple("CLOSE", 0L, 0L, 0L, 0));
     }
 
     @Test

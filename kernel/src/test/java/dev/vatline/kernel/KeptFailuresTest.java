@@ -1,16 +1,16 @@
 package dev.vatline.kernel;
 
-import org.junit.jupiter.api.Test;
-import dev.vatline.base.Names;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,7 +89,8 @@ class KeptFailuresTest {
 
         assertThat(script.kernel(2).census().places()).isOne();
         assertThat(script.kernel(2).failures()).hasSize(verdict.equals("look") ? 0 : 1);
-        assertThat(script.kernel(2).census().continuations()).isEqualTo(script.kernel(2).failures().size());
+        assertThat(script.kernel(2).census().continuations())
+                .isEqualTo(script.kernel(2).failures().size());
     }
 
     /** Its row leaves the small cache while the vat is copied, and is read again for the chain that comes with the cut. */
@@ -98,8 +99,7 @@ class KeptFailuresTest {
         long open = client.makePromise().promise();
         long first = client.line.fresh(Names.Kind.PROMISE);
         client.send(
-                new Act.Send(bob, padded("pay", 300_000), first),
-                new Act.Send(first, value("next", open), Names.NONE));
+                new Act.Send(bob, padded("pay", 300_000), first), new Act.Send(first, value("next", open), Names.NONE));
         script.settle();
 
         client.await(script.move(bob, 2, 1));
@@ -117,7 +117,10 @@ class KeptFailuresTest {
         script.settle();
         script.on("pay", _ -> script.seen.add("paid"));
         assertThat(script.rig.total(Census::failures)).isOne();
-        script.rig.machines.get(id).use(kernel -> kernel.retry(kernel.failures().getFirst().id()));
+        script.rig
+                .machines
+                .get(id)
+                .use(kernel -> kernel.retry(kernel.failures().getFirst().id()));
         script.settle();
         assertThat(script.seen).containsExactly("paid");
     }

@@ -9,10 +9,8 @@ import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
-import dev.vatline.wire.Outcome;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat is slowed before it is cut, however many of its objects share a flood. */
 class ManySendersTest {

@@ -57,7 +57,10 @@ final class CycleCollector {
             Cycles found = Cycles.collect(probe, search, SHOWN);
             long objects = found.objectCount();
             if (found.deadlockCount() > 0) {
-                LOG.warn("Broke {}, at promises such as {}", Words.count(found.deadlockCount(), "deadlock"), found.deadlocks());
+                LOG.warn(
+                        "Broke {}, at promises such as {}",
+                        Words.count(found.deadlockCount(), "deadlock"),
+                        found.deadlocks());
             } else if (!found.hasSearchedDeadlocks()) {
                 LOG.warn("Too many promises are open to search them for deadlocks. See `vatline cycles --help`");
             }

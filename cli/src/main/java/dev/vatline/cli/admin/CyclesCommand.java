@@ -63,7 +63,8 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
         if (!found.hasSearchedDeadlocks()) {
             say("Too many promises are open to search them for deadlocks. Set VATLINE_JAVA_OPTIONS to a larger -Xmx.");
         } else if (found.deadlockCount() > 0) {
-            say((collects ? "Broke " : "Found ") + Words.count(found.deadlockCount(), "deadlock") + ", at promises such as " + String.join(" ", found.deadlocks()));
+            say((collects ? "Broke " : "Found ") + Words.count(found.deadlockCount(), "deadlock")
+                    + ", at promises such as " + String.join(" ", found.deadlocks()));
         }
     }
 

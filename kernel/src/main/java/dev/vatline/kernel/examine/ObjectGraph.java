@@ -54,7 +54,7 @@ public final class ObjectGraph {
                 }
             }
             case GraphFact.Mentioned(long owner, long[] names) -> addMentions(owner, names);
- case GraphFact.Shared _, GraphFact.Step _, GraphFact.Waits _ -> {}
+            case GraphFact.Shared _, GraphFact.Step _, GraphFact.Waits _ -> {}
         }
     }
 

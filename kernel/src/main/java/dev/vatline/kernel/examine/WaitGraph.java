@@ -123,7 +123,9 @@ public final class WaitGraph {
         boolean isStep = node.vat != Names.NONE;
         return !node.isStuck()
                 || inUse.contains(node.key)
-                || (isStep ? movingVats.contains(node.vat) || node.missing > -node.unexplainedParts : node.unexplainedParts != 0);
+                || (isStep
+                        ? movingVats.contains(node.vat) || node.missing > -node.unexplainedParts
+                        : node.unexplainedParts != 0);
     }
 
     private static List<Node> ringBehind(Node start) {

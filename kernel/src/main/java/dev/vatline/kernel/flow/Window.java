@@ -113,7 +113,11 @@ public final class Window {
      */
     public static long pauseMillis(long sentBytes, long undeliveredBytes, long hardBytes, long slowestBytesPerSecond) {
         long fromBytes = Math.max(1, hardBytes / 3);
-        return undeliveredBytes <= fromBytes ? 0 : Math.min(HELD_POLL_MILLIS, sentBytes * 1000 / heldPace(undeliveredBytes, fromBytes, slowestBytesPerSecond));
+        return undeliveredBytes <= fromBytes
+                ? 0
+                : Math.min(
+                        HELD_POLL_MILLIS,
+                        sentBytes * 1000 / heldPace(undeliveredBytes, fromBytes, slowestBytesPerSecond));
     }
 
     /** Whether a source with nothing under way may only be between two leaders, and about to go on. */

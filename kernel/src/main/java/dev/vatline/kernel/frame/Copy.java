@@ -43,7 +43,8 @@ public sealed interface Copy {
     record OfPromise(
             long name,
             int home,
-            long watch, long[] fence,
+            long watch,
+            long[] fence,
             long ticket,
             @Nullable Past past) implements Copy {}
 
@@ -65,7 +66,8 @@ public sealed interface Copy {
             total += FIXED_BYTES
                     + switch (copies.get(i)) {
                         case OfObject object -> (long) Long.BYTES * object.fence.length;
-                        case OfPromise promise -> (long) Long.BYTES * promise.fence.length + (promise.past == null ? 0 : Past.BYTES);
+                        case OfPromise promise ->
+                            (long) Long.BYTES * promise.fence.length + (promise.past == null ? 0 : Past.BYTES);
                         case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();
                     };
         }
@@ -83,7 +85,9 @@ public sealed interface Copy {
             }
             case OfPromise promise -> {
                 boolean hasFence = promise.fence.length != 1 || promise.fence[0] != promise.watch;
-                out.tag(hasFence ? WITH_FENCE : BEHIND_WATCH).number(promise.home).name(promise.watch);
+                out.tag(hasFence ? WITH_FENCE : BEHIND_WATCH)
+                        .number(promise.home)
+                        .name(promise.watch);
                 if (hasFence) {
                     out.names(promise.fence);
                 }

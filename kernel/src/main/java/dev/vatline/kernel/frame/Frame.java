@@ -1,10 +1,10 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.wire.Outcome;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame
@@ -195,7 +195,7 @@ public sealed interface Frame
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
             case 8 -> new Unseen(in.name(), in.choice(Look.values()), in.names());
- case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
+            case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name());
             case 24 -> new Inquiry(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.names());

@@ -41,7 +41,8 @@ public sealed interface Resolution permits Answer, Resolution.Onward {
             case Answer answer -> answer.writeFields(out.tag(Onward.ANSWER_TAG));
             case Onward onward -> {
                 boolean hasFence = onward.fence.length != 1 || onward.fence[0] != onward.hold;
-                onward.writeFields(out.tag((onward.isYounger ? Onward.YOUNGER : 0) | (hasFence ? Onward.WITH_FENCE : 0)));
+                onward.writeFields(
+                        out.tag((onward.isYounger ? Onward.YOUNGER : 0) | (hasFence ? Onward.WITH_FENCE : 0)));
                 if (hasFence) {
                     out.names(onward.fence);
                 }

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.order.Places;
-import dev.vatline.kernel.turn.Errors;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Places;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Vats;

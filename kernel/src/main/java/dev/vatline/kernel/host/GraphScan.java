@@ -1,27 +1,26 @@
 package dev.vatline.kernel.host;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import dev.vatline.kernel.examine.WaitGraph;
-import dev.vatline.kernel.order.WaitRows;
-import dev.vatline.kernel.vat.Continuation;
-import dev.vatline.wire.Act;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.GraphFact;
+import dev.vatline.kernel.examine.WaitGraph;
 import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.order.GraphRows;
 import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.WaitRows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.UnreadBlob;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.FrameScan;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reduces one kernel's rows, as they were at a cut, to what a search for cycles needs. No program's data is left in that. */
 public final class GraphScan {

@@ -263,7 +263,10 @@ public final class Connections {
     /** See {@link Window#pauseMillis}. */
     public long pauseMillis(long vat, Debt ofTurn) {
         Connection row = connections.peek(vat, ofTurn.connection());
-        return row == null ? 0 : Window.pauseMillis(ofTurn.bytes(), row.undeliveredBytes, caps.hardBytes(), caps.slowestBytesPerSecond());
+        return row == null
+                ? 0
+                : Window.pauseMillis(
+                        ofTurn.bytes(), row.undeliveredBytes, caps.hardBytes(), caps.slowestBytesPerSecond());
     }
 
     /** Whether a source may go on in spite of a debt. */

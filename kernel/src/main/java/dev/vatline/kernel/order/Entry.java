@@ -74,7 +74,6 @@ public final class Entry {
     @Nullable
     Outcome outcome;
 
-
     /** The promises that it settled through. For a failure that is yet to be seen: where its undone call is kept, if anywhere. */
     long[] via = Via.NONE;
 

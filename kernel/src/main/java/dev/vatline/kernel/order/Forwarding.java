@@ -56,7 +56,9 @@ public record Forwarding(
             return;
         }
         for (int steps = 0;
-                place.isResolved() && !(place.held.isEmpty() && place.watchers.isEmpty()) && (steps == 0 || !slice.isOver(steps));
+                place.isResolved()
+                        && !(place.held.isEmpty() && place.watchers.isEmpty())
+                        && (steps == 0 || !slice.isOver(steps));
                 steps++) {
             if (!place.held.isEmpty()) {
                 forwardHeld(promise, place);

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Names;
-import dev.vatline.kernel.frame.Via;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
@@ -8,6 +7,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Aliases;

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -15,6 +14,7 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the frames that cannot go on as they are: those for an abandoned kernel, and those that follow a lost frame. */
@@ -23,8 +23,8 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {
             if (envelope.frame() instanceof Frame.Verdict verdict) {
- end(verdict);
- } else if ((envelope.frame() instanceof Frame.Unseen unseen && unseen.look() != Frame.Look.NOT_YET)
+                end(verdict);
+            } else if ((envelope.frame() instanceof Frame.Unseen unseen && unseen.look() != Frame.Look.NOT_YET)
                     || (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE))) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
             } else if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {
@@ -40,8 +40,10 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
         }
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
-            case Frame.Unseen unseen when unseen.look() != Frame.Look.NOT_YET -> replies.fail(Reply.NONE, Errors.outcomeLost());
-            case Frame.Verdict verdict -> Optional.ofNullable(verdict.unseen()).ifPresent(failure -> replies.fail(Reply.NONE, failure));
+            case Frame.Unseen unseen
+            when unseen.look() != Frame.Look.NOT_YET -> replies.fail(Reply.NONE, Errors.outcomeLost());
+            case Frame.Verdict verdict ->
+                Optional.ofNullable(verdict.unseen()).ifPresent(failure -> replies.fail(Reply.NONE, failure));
             case Frame.Resolved resolved ->
                 transit.discard(withoutSpared(resolved.answer().copies()));
             case MoveFrame.Told told -> transit.discard(told.answer().copies());

@@ -238,7 +238,8 @@ public final class Places {
     void cancelBeyondHalt(Place place, long ticket, long[] via) {
         Place.Halt halt = Objects.requireNonNull(place.halt);
         Handle next = handles.open(Handle.of(halt.onward()));
-        long close = handles.emit(next, Handles.Order.LAZY, new Frame.Close(next.name, false, ticket, Frame.Reach.WATCH, via));
+        long close = handles.emit(
+                next, Handles.Order.LAZY, new Frame.Close(next.name, false, ticket, Frame.Reach.WATCH, via));
         place.halt = new Place.Halt(new Resolution.Onward(next.name, next.home, close), halt.untilMillis());
     }
 

@@ -77,7 +77,19 @@ public final class Protocol {
         Relay relay = new Relay(
                 store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
-                store, agenda, alarms, links, handles, transit, packing, places, replies, relay, retirement, unseen, pruning);
+                store,
+                agenda,
+                alarms,
+                links,
+                handles,
+                transit,
+                packing,
+                places,
+                replies,
+                relay,
+                retirement,
+                unseen,
+                pruning);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);

@@ -122,9 +122,8 @@ public record Relay(
     private long relayInConvoy(Draft draft, Reply earlier, boolean isTailCall, int convoy) {
         Reply wanted = replies.stillWanted(earlier);
         Watcher watcher = wanted.watcher() == null ? null : wanted.watcher().past(isTailCall);
-        Reply onward = wanted.place() == Names.NONE
-                ? Reply.to(watcher)
-                : onward(draft.through, wanted, watcher, isTailCall);
+        Reply onward =
+                wanted.place() == Names.NONE ? Reply.to(watcher) : onward(draft.through, wanted, watcher, isTailCall);
         long position = post(draft, onward);
         if (position == Position.NONE) {
             replies.fail(wanted, isTailCall ? refusal(draft).asRan() : refusal(draft));
@@ -135,7 +134,8 @@ public record Relay(
                 awaitValue(place, watcher);
             } else if (onward.place() != wanted.place()) {
                 convoys.note(place, convoy);
-                places.resolve(wanted.place(), new Resolution.Onward(onward.place(), draft.through.home, position), false);
+                places.resolve(
+                        wanted.place(), new Resolution.Onward(onward.place(), draft.through.home, position), false);
             }
         }
         return position;

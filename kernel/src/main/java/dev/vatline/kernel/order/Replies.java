@@ -69,7 +69,8 @@ public record Replies(
 
     /** As {@link #fail}, for a call that is kept under its reply's place. Its maker is told where. */
     public void failUndone(Reply reply, Outcome.Failure failure) {
-        boolean tellsMaker = reply.watcher() != null && !Names.isPromise(reply.watcher().holder());
+        boolean tellsMaker =
+                reply.watcher() != null && !Names.isPromise(reply.watcher().holder());
         fail(reply, failure, tellsMaker ? Answer.undone(failure, reply.place(), store.kernel()) : Answer.of(failure));
     }
 
@@ -110,7 +111,10 @@ public record Replies(
         }
         if (wanted.place() != Names.NONE) {
             Resolution resolution = resolution(vat, known);
-            places.decide(wanted.place(), isYounger && resolution instanceof Resolution.Onward onward ? onward.asYounger() : resolution, ran);
+            places.decide(
+                    wanted.place(),
+                    isYounger && resolution instanceof Resolution.Onward onward ? onward.asYounger() : resolution,
+                    ran);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Queues;

@@ -169,7 +169,8 @@ public final class Sending {
 
     /** The size of a message with the settled values that would travel with it. */
     public long sizeBytes(long vat, Value message) {
-        return message.sizeBytes() + SettledValues.sizeBytes(message.references(), name -> clists.outcome(vat, name), Integer.MAX_VALUE);
+        return message.sizeBytes()
+                + SettledValues.sizeBytes(message.references(), name -> clists.outcome(vat, name), Integer.MAX_VALUE);
     }
 
     /** Makes a promise that resolves when a reference's connection has room. */

@@ -53,7 +53,9 @@ public record Shortening(
             return false;
         }
         unseen.beforeSettling(entry, outcome, told);
-        long[] via = isAnswer && outcome instanceof Outcome.Failure && entry.attention != Entry.Attention.OWED ? Via.NONE : told;
+        long[] via = isAnswer && outcome instanceof Outcome.Failure && entry.attention != Entry.Attention.OWED
+                ? Via.NONE
+                : told;
         entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
         // If a waiter is parked, calls on the promise must be told apart from others to its object, to follow that
         // waiter.

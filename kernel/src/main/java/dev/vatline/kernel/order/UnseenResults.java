@@ -1,14 +1,14 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.Links;
-import dev.vatline.kernel.stream.Fence;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.order.Entry.Attention;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
 import dev.vatline.wire.Outcome;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes sure that a result's failure reaches either its maker or the operator. To pass a result on or call it counts as
@@ -111,7 +111,9 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
         if (place.value instanceof Outcome.Failure failure) {
             if (unseen.look() == Frame.Look.NOT_YET) {
                 failures.get().keepUndoneCall(unseen.target());
-            } else if (!(unseen.look() == Frame.Look.NEVER && Via.count(via) == 1 && failures.get().addUndoneCall(unseen.target()))) {
+            } else if (!(unseen.look() == Frame.Look.NEVER
+                    && Via.count(via) == 1
+                    && failures.get().addUndoneCall(unseen.target()))) {
                 failures.get().add(failure);
             }
         } else if (next != null && Names.isPromise(next.name)) {

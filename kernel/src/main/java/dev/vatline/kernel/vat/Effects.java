@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.Convoys;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Convoys;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;

@@ -25,7 +25,14 @@ import java.util.stream.Collectors;
  * @param deadlocks one promise of each of the first few
  * @param hasSearchedDeadlocks false if the open promises did not fit in memory beside the objects
  */
-public record Cycles(List<Group> cycles, long groupCount, long objectCount, List<String> deadlocks, long deadlockCount, boolean hasSearchedDeadlocks, long rowsRead) {
+public record Cycles(
+        List<Group> cycles,
+        long groupCount,
+        long objectCount,
+        List<String> deadlocks,
+        long deadlockCount,
+        boolean hasSearchedDeadlocks,
+        long rowsRead) {
     private static final int BATCH_OBJECTS = 64;
     private static final int SHOWN_MEMBERS = 20;
 
@@ -81,7 +88,8 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, List
         }
     }
 
-    private static Cycles describe(Probe probe, GraphCut cut, Map<Long, Set<Long>> garbage, Set<Long> deadlocked, int limit) {
+    private static Cycles describe(
+            Probe probe, GraphCut cut, Map<Long, Set<Long>> garbage, Set<Long> deadlocked, int limit) {
         ObjectGraph graph = cut.graph;
         List<List<Long>> groups = groups(garbage);
         List<List<Long>> shown = groups.stream()

@@ -1,9 +1,8 @@
 package dev.vatline.node.diagnosis;
 
-import dev.vatline.kernel.examine.WaitGraph;
 import dev.vatline.kernel.examine.GraphFact;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.kernel.examine.ObjectGraph;
+import dev.vatline.kernel.examine.WaitGraph;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the graphs of all objects and waits at one consistent cut, which is made as a backup's is. It blocks. */
 final class GraphCut {

@@ -1,9 +1,7 @@
 package dev.vatline.simulator.abandon;
 
-import org.junit.jupiter.api.Test;
-import dev.vatline.kernel.store.Space;
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
@@ -12,6 +10,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Words;
@@ -19,6 +18,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

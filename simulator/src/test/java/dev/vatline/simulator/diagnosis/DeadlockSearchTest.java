@@ -1,41 +1,28 @@
 package dev.vatline.simulator.diagnosis;
 
-import java.util.ArrayList;
-import dev.vatline.api.Remote;
-import dev.vatline.api.Promise;
-import dev.vatline.api.Resolver;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.client.Client;
-import dev.vatline.kernel.Settings;
 import dev.vatline.node.admin.AdminClient;
-import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.AdminRequest.Decide;
-import dev.vatline.node.admin.Administration;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.Fault;
-import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.directory.Move;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -107,17 +94,20 @@ class DeadlockSearchTest {
         Client client = world.client("east");
         SplittableRandom dice = world.random();
         List<Desk> desks = IntStream.range(0, VATS)
-                .mapToObj(vat -> client.await(client.create("v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat % 3))))
+                .mapToObj(vat -> client.await(client.create(
+                        "v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat % 3))))
                 .toList();
         AdminClient operator = world.operator("west");
-        Runnable search = () -> Cycles.collect(new Probe(operator, world::await, (_, _) -> {}), new Cycles.Search(dice.nextLong(), 1 << 24), 0);
+        Runnable search = () -> Cycles.collect(
+                new Probe(operator, world::await, (_, _) -> {}), new Cycles.Search(dice.nextLong(), 1 << 24), 0);
         if (seed % 2 == 0) {
             world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofSeconds(2));
         }
         List<Promise<String>> results = new ArrayList<>();
         for (int knot = 0; knot < KNOTS; knot++) {
             results.add(desks.get(dice.nextInt(VATS)).knot(desks, knot % 2 * dice.nextInt(1, 40)));
-            var _ = client.future(client.frontDesk().move(Move.to("v" + dice.nextInt(VATS), dice.nextInt(3), Move.Authority.FORCED)));
+            var _ = client.future(
+                    client.frontDesk().move(Move.to("v" + dice.nextInt(VATS), dice.nextInt(3), Move.Authority.FORCED)));
             world.run(Duration.ofMillis(dice.nextInt(200)));
             try {
                 search.run();
