@@ -49,8 +49,8 @@ public final class Grants {
 
     private static final long FURTHER_MAIL_PER_WORK = 3;
 
-    /** So many that the least grants, if they bring a vat small calls, are enough to keep its inbox counted past the budget. */
-    private static final long COUNTED_PER_RECENT_MAIL = 48;
+    /** Only the mail that a vat will read within this time counts, beside what counts fully. */
+    private static final long SOON_MILLIS = Long.getLong("soon", 250);
 
     /** A link misses a turn for every so many frames by which its queue at the gate exceeds the shortest, up to a limit. */
     private static final int PARKED_PER_MISSED_TURN = 128;
@@ -112,11 +112,11 @@ public final class Grants {
     }
 
     /**
-     * How much of an inbox counts, if {@code recentMail} has come lately. Holding the links back cannot shorten an inbox that
-     * gets no mail, and only starves the other vats.
+     * How much of an inbox counts, if its vat has read {@code readMail} in the last {@code millis}. A link is one sequence, so
+     * a backlog that waited there for a slow vat would hold up its neighbours' calls. It waits in that vat's inbox instead.
      */
-    public static long countedMail(long mail, long recentMail) {
-        return Math.min(mail, FULLY_COUNTED_MAIL + COUNTED_PER_RECENT_MAIL * recentMail);
+    public static long countedMail(long mail, long readMail, long millis) {
+        return Math.min(mail, FULLY_COUNTED_MAIL + readMail * SOON_MILLIS / Math.max(1, millis));
     }
 
     /** How much waiting work one vat's mail counts as. */

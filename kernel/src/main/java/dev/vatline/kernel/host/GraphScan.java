@@ -71,6 +71,7 @@ public final class GraphScan {
                     AGENDA,
                     ALARMS,
                     LINKS,
+HEAVY_RUNS,
                     ARRIVALS,
                     OBSTACLES,
                     SEAMS,

@@ -152,7 +152,9 @@ public enum Space {
     SIZE_NOTES(73),
 
     /** (vat, 0): the connection and the id of the next wait to look at, since one of its connections was cut. */
-    CUT_SWEEPS(74);
+    CUT_SWEEPS(74),
+    /** (peer, index): a stretch of its unacknowledged frames that is a heavy flow's. */
+    HEAVY_RUNS(75);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -49,6 +49,7 @@ public final class Links {
     private final Doubts doubts;
     private final Table<Outbox.Marks> marks;
     private final Table<Bundle> bundles;
+ private final Table<HeavyRuns.Run> heavyRuns;
     private final Map<Integer, Link> links = new HashMap<>();
     private final List<Link> touched = new ArrayList<>();
     private final Set<Link> backlogged = new LinkedHashSet<>();
@@ -85,6 +86,7 @@ public final class Links {
         doubts = new Doubts(store);
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
+ heavyRuns = store.table(Space.HEAVY_RUNS, HeavyRuns.Run::write, HeavyRuns.Run::read);
     }
 
     /** Picks up where the last leader stopped. */
@@ -468,7 +470,7 @@ public final class Links {
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, doubts, storedMarks(peer));
+            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, new HeavyRuns(heavyRuns, peer), doubts, storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
         }

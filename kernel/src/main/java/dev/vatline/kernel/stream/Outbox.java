@@ -49,7 +49,8 @@ final class Outbox {
     private final Store store;
     private final int inlineBytes;
     private final Table<Bundle> bundles;
-    private final Doubts doubts;
+    private final HeavyRuns heavyRuns;
+private final Doubts doubts;
     private final List<Envelope> unsealed = new ArrayList<>();
     private long sent;
     private long acknowledged;
@@ -60,13 +61,14 @@ final class Outbox {
     private long passedStamp;
 
     /** @param inlineBytes a bundle of this size or more has its bytes in a blob, so that dropping it does not read them */
-    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, Doubts doubts, Marks marks) {
+    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, HeavyRuns heavyRuns, Doubts doubts, Marks marks) {
         this.peer = peer;
         this.store = store;
         this.inlineBytes = Math.min(inlineBytes, store.partBytes());
         unsent = new SendQueue(store.partBytes() / 2);
         this.bundles = bundles;
-        this.doubts = doubts;
+        this.heavyRuns = heavyRuns;
+this.doubts = doubts;
         sealedDoubts = marks.doubts;
         forks = marks.forks;
         passedStamp = marks.passedStamp;
@@ -147,7 +149,7 @@ final class Outbox {
         List<LargeArray> arrays = new ArrayList<>(0);
         out.settingLargeAside(LargeArray::travelsApart, (array, _) -> arrays.add(array));
         for (Envelope envelope : unsealed) {
-            long next = unsent.queueOf(envelope.flow(), first + frames);
+            long next = unsent.queueOf(envelope.flow(), first + frames, heavyRuns.hasRoom());
             if (frames > 0 && (next != queue || out.size() >= store.partBytes() / 2 || !arrays.isEmpty())) {
                 store(queue, first, frames, out.finish(), arrays);
                 first += frames;
@@ -171,14 +173,15 @@ final class Outbox {
 
     /** Queues all that is unacknowledged again. */
     void rewind() {
-        unsent.restart(acknowledged + 1, sealed(), backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES);
+        long cost = backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES;
+unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
     }
 
     /** Forgets the bundles that the peer has committed. */
     void acknowledge(long received, long passedThere) {
         while (acknowledged < received && bundle(acknowledged + 1).lastSequence() <= received) {
             Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1));
-            unsent.skip(bundle);
+            unsent.skip(heavyRuns.remove(bundle), bundle);
             acknowledged = bundle.lastSequence();
             backlogBytes -= bundle.sizeBytes();
         }
@@ -210,5 +213,6 @@ final class Outbox {
         bundles.add(peer, first, bundle);
         backlogBytes += bundle.sizeBytes();
         unsent.add(queue, bundle);
+if (queue != SendQueue.SHARED) { heavyRuns.add(queue, bundle); }
     }
 }

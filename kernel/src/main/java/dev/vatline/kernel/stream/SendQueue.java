@@ -14,21 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
  * adds more than its share of what leaves gets a queue of its own if it has to wait, and the queues take turns. That is
- * safe because order comes from fences, and not from links. Nothing here is stored.
+ * safe because order comes from fences, and not from links. {@link HeavyRuns} stores whose the bundles are.
  */
 final class SendQueue {
     static final long SHARED = Long.MAX_VALUE;
 
-    /** The one queue of the heavy flows, while they are too finely interleaved to have one each, or a long backlog is going again. */
+    /** The one queue of the heavy flows, while they are too finely interleaved to have one each. */
     private static final long MERGED = SHARED - 1;
 
     private static final int MOST_OWN_RUNS = 512;
-
-    /** What must go again counts as a long backlog from this many quanta: 8 MiB, which is more than a link may have under way. */
-    private static final int LONG_BACKLOG_QUANTA = 128;
-
-    /** Past this many runs, all flows share. That bounds this memory, and the gaps that the receiver must remember. */
-    private static final int MOST_RUNS = 4096;
 
     /** Counting every small frame would cost more than sending it. So they are sampled, this often in what a light flow may add. */
     private static final int SAMPLES_WHILE_LIGHT = 8;
@@ -86,6 +80,9 @@ final class SendQueue {
     private long shareCost;
 
     private boolean mustWait;
+
+/** Whether the shared queue has frames of flows that also have their own, for lack of room for more runs. */
+private boolean isMixed;
 
     SendQueue(long quantum) {
         this.quantum = quantum;
@@ -145,9 +142,13 @@ final class SendQueue {
         }
     }
 
-    /** Chooses the queue for a flow's frame. */
-    long queueOf(long flow, long sequence) {
-        if (!mustWait || addedByFlow.getOrDefault(flow, 0L) <= lightCost || runs >= MOST_RUNS) {
+    /** Chooses the queue for a flow's frame. Without room for more runs, all flows share. */
+    long queueOf(long flow, long sequence, boolean hasRoom) {
+        if (!mustWait || addedByFlow.getOrDefault(flow, 0L) <= lightCost) {
+            return SHARED;
+        }
+        if (!hasRoom) {
+            isMixed = true;
             return SHARED;
         }
         if (runs < MOST_OWN_RUNS && !own.containsKey(MERGED)) {
@@ -161,18 +162,28 @@ final class SendQueue {
         add(id, bundle.firstSequence(), bundle.lastSequence(), bundle.costFrom(0));
     }
 
-    /** Replaces everything with one run, whose flows are not known. If it is long, new light frames do not wait for it. */
-    void restart(long firstSequence, long lastSequence, long runCost) {
+    /** Replaces everything with a stretch of frames. Those that are in no heavy run share. */
+    void restart(long firstSequence, long lastSequence, long allCost, List<HeavyRuns.Run> heavy, boolean hasRoom) {
         shared.runs.clear();
-        shared.cost = 0;
         own.clear();
-        lastMerged.clear();
         turns = null;
         cost = 0;
         runs = 0;
-        if (firstSequence <= lastSequence) {
-            add(runCost > LONG_BACKLOG_QUANTA * quantum ? MERGED : SHARED, firstSequence, lastSequence, runCost);
+        isMixed |= !hasRoom;
+        long next = firstSequence;
+        for (HeavyRuns.Run run : heavy) {
+            if (next < run.firstSequence()) {
+                add(SHARED, next, run.firstSequence() - 1, 0);
+            }
+            add(run.queue(), run.firstSequence(), run.lastSequence(), run.cost());
+            addedByFlow.merge(run.queue(), run.cost(), Long::sum);
+            next = run.lastSequence() + 1;
         }
+        if (next <= lastSequence) {
+            add(SHARED, next, lastSequence, 0);
+        }
+        shared.cost = allCost - cost;
+        cost = allCost;
     }
 
     boolean hasOwn() {
@@ -216,8 +227,8 @@ final class SendQueue {
     }
 
     /** Leaves out a bundle that has been acknowledged, if it was waiting to go again. */
-    void skip(Bundle bundle) {
-        Queue queue = startsWith(shared, bundle.firstSequence()) ? shared : own.get(MERGED);
+    void skip(long id, Bundle bundle) {
+Queue queue = id == SHARED ? shared : own.get(id);
         if (queue != null && startsWith(queue, bundle.firstSequence())) {
             advance(queue, bundle.lastSequence() + 1, bundle.costFrom(queue.runs.element().nextChunk));
             removeIfEmpty(queue);
@@ -231,15 +242,16 @@ final class SendQueue {
 
     /**
      * The queue to send from when it is {@code named}'s turn. A frame that overtakes one that it must follow only waits at the
-     * gate, which costs far more. So no queue overtakes the shared one, the shared one overtakes others only while it is short,
-     * and the merged one overtakes none.
+     * gate, which costs far more. So no queue overtakes the shared one, the merged one overtakes none, and nor does
+     * a long shared one that heavy flows have had to use.
      */
     private Queue inPlaceOf(Queue named) {
         if (!hasShared() && named.id != MERGED) {
             return named;
         }
         Queue oldest = hasShared() ? shared : named;
-        for (Queue queue : shared.cost > backlogCost || named.id == MERGED ? own.values() : List.of(named)) {
+        boolean keepsOrder = named.id == MERGED || (isMixed && shared.cost > backlogCost);
+for (Queue queue : keepsOrder ? own.values() : List.of(named)) {
             oldest = firstSequence(queue) < firstSequence(oldest) ? queue : oldest;
         }
         return oldest;
@@ -247,7 +259,8 @@ final class SendQueue {
 
     private void removeIfEmpty(Queue queue) {
         if (queue.runs.isEmpty() && own.remove(queue.id) != null && own.isEmpty()) {
-            turns = null;
+turns = null;
+isMixed = false;
         }
     }
 

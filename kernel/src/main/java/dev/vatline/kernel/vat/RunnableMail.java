@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.kernel.flow.Grants;
 import java.util.HashMap;
 import java.util.Map;
@@ -7,19 +8,20 @@ import java.util.Set;
 
 /** The mail that each vat's last slice left it to do or that has come since, as {@link Grants} count it. This is not stored. */
 final class RunnableMail {
-    /** Mail has come lately if it came in the present period or the one before. A period ends with a slice, after at least this long. */
+    /** A vat's pace is taken over the present period and the one before. A period ends with a slice, after at least this long. */
     private static final long PERIOD_MILLIS = 1_000;
+
+    /** How far a vat had read its inbox. */
+    private record Progress(long head, long millis) {}
 
     private static final class Count {
         long work;
-        boolean hasHadSlice;
-        long periodMillis;
 
-        /** The inbox's tail when the present period began. */
-        long periodTail;
+        /** At the start of the present period. */
+        @Nullable Progress recent;
 
-        /** The index of the first mail that has come lately. */
-        long firstRecent;
+        /** At the start of the one before. */
+        @Nullable Progress earlier;
     }
 
     private final Map<Long, Count> counts = new HashMap<>();
@@ -41,15 +43,14 @@ final class RunnableMail {
     /** Follows a slice that left more to do. {@code movingCalls} wait for one of the vat's paced objects. */
     void noteSlice(Vat vat, long movingCalls, long nowMillis) {
         Count count = counts.computeIfAbsent(vat.id, _ -> new Count());
-        if (!count.hasHadSlice || nowMillis - count.periodMillis >= PERIOD_MILLIS) {
-            count.firstRecent = count.hasHadSlice ? count.periodTail : vat.inbox.head();
-            count.periodTail = vat.inbox.tail();
-            count.periodMillis = nowMillis;
-            count.hasHadSlice = true;
+        if (count.recent == null || nowMillis - count.recent.millis >= PERIOD_MILLIS) {
+            count.earlier = count.recent;
+            count.recent = new Progress(vat.inbox.head(), nowMillis);
         }
-        long mail = Grants.countedMail(vat.inbox.length(), vat.inbox.tail() - count.firstRecent);
+        Progress since = count.earlier == null ? count.recent : count.earlier;
+        long readMail = Math.max(0, vat.inbox.head() - since.head);
         work -= count.work;
-        count.work = Grants.workOf(mail + movingCalls);
+        count.work = Grants.workOf(Grants.countedMail(vat.inbox.length() + movingCalls, readMail, nowMillis - since.millis));
         work += count.work;
     }
 

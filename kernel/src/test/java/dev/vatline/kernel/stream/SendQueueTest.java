@@ -43,13 +43,14 @@ class SendQueueTest {
     void aLongBacklogThatGoesAgainDelaysNoLightFlowAndIsNotOvertakenByAHeavyOne() {
         int backlog = 200_000;
         flows.addAll(Collections.nCopies(backlog, 0L));
-        queue.restart(1, backlog, backlog * bundle(1).costFrom(0));
+        long cost = backlog * bundle(1).costFrom(0);
+queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), true);
         seal(Collections.nCopies(2000, 0L));
         seal(List.of(LIGHT_FLOW));
 
         assertThat(queue.isSharedLight()).isTrue();
         assertThat(take(SendQueue.SHARED, false)).isEqualTo(flows.size());
-        LongStream.rangeClosed(1, 10).forEach(acknowledged -> queue.skip(bundle(acknowledged)));
+        LongStream.rangeClosed(1, 10).forEach(acknowledged -> queue.skip(0, bundle(acknowledged)));
         for (long sequence = 11; sequence < flows.size(); sequence++) {
             assertThat(take(queue.next(), true)).isEqualTo(sequence);
         }
@@ -66,7 +67,7 @@ class SendQueueTest {
         queue.expect(envelopes, 0, 0, 0);
         for (long flow : batch) {
             flows.add(flow);
-            queue.add(queue.queueOf(flow, flows.size()), bundle(flows.size()));
+            queue.add(queue.queueOf(flow, flows.size(), true), bundle(flows.size()));
         }
     }
 
