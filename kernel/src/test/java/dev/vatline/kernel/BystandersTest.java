@@ -51,7 +51,6 @@ class BystandersTest {
     }
 
     @Test
-    @ExpectedToFail("all vats' timers ring in one queue, by their deadlines")
     void herTimerDoesNotWaitForManyThatCameDueJustBefore() {
         long[] dueMillis = {0};
         script.on("set", play -> {

@@ -119,12 +119,12 @@ HEAVY_RUNS,
                     DEPARTED_OBJECTS,
                     LEAVING_CHAINS,
                     KEPT_ENTRIES,
-                    DUE_ON_ARRIVAL,
+                    TIMER_LINES,
                     REDIRECTS,
                     LAST_BREAK,
                     DECISIONS,
                     ALIASES,
-                    TIED_ALARMS,
+                    LINED_TIMERS,
                     VATS_AHEAD -> List.of();
         };
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.vat.Timers;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -84,20 +85,13 @@ public record Scheduler(
     public void ring(Alarms.Alarm alarm, Slice slice) {
         switch (alarm.kind()) {
             case NOTICE -> {
-                if (moves.isAwaited(alarm.vat())) {
-                    continuations.noticeOnArrival(alarm.vat(), alarm.id());
-                } else if (Names.kind(alarm.id()) == Names.Kind.OBJECT) {
+                if (Names.kind(alarm.id()) != Names.Kind.OBJECT) {
+                    continuations.timers.ring(alarm, lastTimerMillis(alarm.vat()));
+                } else if (!moves.isAwaited(alarm.vat())) {
                     vats.notice(alarm.vat(), alarm.id());
-                } else if (vats.isOpen(alarm.vat()) && !heldTurns.holdsBack(alarm.vat(), alarm.id())) {
-                    continuations.ring(alarm);
                 }
             }
-            case TIED -> {
-                if (vats.isOpen(alarm.vat())) {
-                    vats.post(alarm.vat(), new Mail.Due(alarm.id()));
-                }
-            }
-            case BACKLOG -> continuations.setAgain(alarm.vat(), alarm.detail());
+            case LINE -> continuations.timers.ringLine(alarm, lastTimerMillis(alarm.vat()));
             case SESSION -> sessions.expire(alarm.vat(), alarm.detail());
             case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
@@ -110,6 +104,11 @@ public record Scheduler(
             }
             case CONNECTION -> protocol.connections.ring(alarm);
         }
+    }
+
+    /** The deadline up to which a vat's timers may fire. */
+    private long lastTimerMillis(long vat) {
+        return moves.isAwaited(vat) || !vats.isOpen(vat) ? Timers.NONE : heldTurns.firstDueMillis(vat);
     }
 
     /** Returns false if there was nothing to do. */

@@ -85,7 +85,7 @@ public record Arriving(
         Vat vat = vats.edit(move.vat);
         vat.isScheduled = false;
         vats.wake(vat);
-        continuations.arrive(move.vat);
+        continuations.timers.resume(move.vat);
         // An upgrade may have come while its parked turns were in neither kernel.
         if (store.tableOf(Space.STALLS).minors(move.vat, 0, 1).length > 0) {
             parkedTurns.retryAll(vat.program);

@@ -22,13 +22,8 @@ public final class Alarms {
         VAT,
         /** The detail is a client's cut that need no longer be remembered. */
         PARTING,
-        /** The id is a continuation that is due, and has been put in order with the others of its deadline. */
-        TIED,
-        /**
-         * The vat has more alarms to set again, from the id in the detail up. Its deadline is zero, so no later alarm rings
-         * meanwhile.
-         */
-        BACKLOG
+        /** The vat's {@linkplain TimerLines line} may have timers that are due. */
+        LINE
     }
 
     /** One alarm. No two alarms have the same id and deadline. */
@@ -51,7 +46,6 @@ public final class Alarms {
 
     private final Store store;
     private final Table<Alarm> alarms;
-    private final TiedAlarms tied;
 
     /** Every alarm before {@link #horizon}. */
     private final NavigableSet<Key> near = new TreeSet<>();
@@ -62,7 +56,6 @@ public final class Alarms {
     public Alarms(Store store) {
         this.store = store;
         leaps = new Leaps(store);
-        tied = new TiedAlarms(store);
         alarms = store.table(Space.ALARMS, Alarm::write, Alarm::read);
     }
 
@@ -105,33 +98,8 @@ public final class Alarms {
         }
     }
 
-    /**
-     * Keeps an alarm that has just been taken, if there are others with its deadline, and returns whether it did. They come
-     * again as {@link Kind#TIED}, by {@code setMillis}.
-     */
-    public boolean keepIfTied(long deadlineMillis, long setMillis, Alarm alarm) {
-        if (!tied.isEmpty() && deadlineMillis < tied.dueMillis() && deadlineMillis == firstMillis()) {
-            // These are overdue, and have come while a later instant's were being sorted. Those go back, one at each
-            // try.
-            Alarm later = tied.takeFirst();
-            cancel(later.detail, later.id);
-            set(later.detail, new Alarm(Kind.NOTICE, later.vat, later.id, 0));
-            set(deadlineMillis, alarm);
-            return true;
-        }
-        boolean isTied = deadlineMillis == (tied.isEmpty() ? firstMillis() : tied.dueMillis());
-        if (isTied) {
-            tied.add(deadlineMillis, setMillis, alarm);
-        }
-        return isTied;
-    }
-
     /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        return Math.min(firstMillis(), tied.dueMillis());
-    }
-
-    private long firstMillis() {
         if (near.isEmpty() && alarms.size() > 0) {
             near.addAll(alarms.keys(horizon, END, NEAR_ALARMS + 1));
             horizon = near.size() > NEAR_ALARMS ? near.removeLast() : END;
@@ -141,9 +109,6 @@ public final class Alarms {
 
     /** Removes the alarm that {@link #dueMillis} has just spoken of. */
     public Alarm takeFirst() {
-        if (tied.dueMillis() < firstMillis()) {
-            return tied.takeFirst();
-        }
         Key key = near.removeFirst();
         return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
     }

@@ -67,6 +67,12 @@ public final class SavedSizes {
                 counts.isEstimate);
     }
 
+    /** How many continuations a vat had at the last flush. */
+    public long continuations(long vat) {
+        Counts counts = isListed(vat) ? counters.peek(vat) : null;
+        return counts == null ? 0 : counts.continuations;
+    }
+
     /** Whether an object's row must be read before it is changed, for the counters' sake. */
     public boolean needsOldRow(long vat, byte[] key) {
         Counts counts = counters.peek(vat);

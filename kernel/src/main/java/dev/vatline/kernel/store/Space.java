@@ -125,16 +125,12 @@ public enum Space {
     ARRIVING_VATS(57),
     /** (vat, name): an entry that stays until its vat's move has settled. */
     KEPT_ENTRIES(58),
-    /** (vat, id): a continuation whose time came before its vat had arrived, or while its turn was held. */
-    DUE_ON_ARRIVAL(59),
     /** (object, 0): where an object was found, after the way there had been abandoned. */
     REDIRECTS(60),
     /** (0, 0): the last order to break a promise that was carried out. */
     LAST_BREAK(61),
     /** (kernel, 0): the kernel that this number stands for. */
     ALIASES(62),
-    /** (when it was set, id): a moved vat's timer that is due at the same instant as others. */
-    TIED_ALARMS(66),
     /** (number, index): a part of a blob that is stored in parts. */
     BLOB_PARTS(67),
     /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
@@ -154,7 +150,11 @@ public enum Space {
     /** (vat, 0): the connection and the id of the next wait to look at, since one of its connections was cut. */
     CUT_SWEEPS(74),
     /** (peer, index): a stretch of its unacknowledged frames that is a heavy flow's. */
-    HEAVY_RUNS(75);
+    HEAVY_RUNS(75),
+    /** (vat, 0): the start, the length and the alarm of its line of timers. */
+    TIMER_LINES(76),
+    /** A vat, a deadline, when it was set and an id: a timer in that line. */
+    LINED_TIMERS(77);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

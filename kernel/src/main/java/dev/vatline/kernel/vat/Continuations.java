@@ -30,13 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
 public final class Continuations {
-    private static final int ALARMS_AT_ONCE = 16;
 
     public final CutWaits cutWaits;
+public final Timers timers;
 
     private final Store store;
     private final Vats vats;
-    private final Alarms alarms;
     private final CLists clists;
     private final Exports exports;
     private final Homes homes;
@@ -46,13 +45,11 @@ public final class Continuations {
     private final Connections connections;
     private final Table<Continuation> continuations;
     private final StepCounts sharedHolds;
-    private final Table<Boolean> dueOnArrival;
     private final Rosters<Entry.Waiter> waiters;
 
     public Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
         this.store = store;
         this.vats = vats;
-        this.alarms = alarms;
         this.clists = protocol.clists;
         this.exports = protocol.exports;
         this.homes = protocol.homes;
@@ -63,7 +60,7 @@ public final class Continuations {
         sharedHolds = new StepCounts(store);
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         cutWaits = new CutWaits(continuations, connections, sending, vats);
-        dueOnArrival = store.table(Space.DUE_ON_ARRIVAL, (always, out) -> out.flag(always), Decoder::flag);
+        timers = new Timers(store, vats, homes, alarms, continuations);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
     }
@@ -131,7 +128,7 @@ public final class Continuations {
             clists.mention(vat, continuation.message.references());
             clists.mention(vat, continuation.promises);
         }
-        setAlarm(vat, id, continuation);
+        timers.set(vat, id, continuation);
     }
 
     /** Makes a promise's entry, if that has been {@linkplain ImpliedEntries implied}. Its answer must follow. */
@@ -163,7 +160,7 @@ public final class Continuations {
             copy.hasMoved = copy.impliesEntry;
         }
         if (copy != null && old == null) {
-            setAlarm(vat, id, copy);
+            timers.set(vat, id, copy);
             if (copy.connection != Continuation.NO_CONNECTION) {
                 connections.awaitCut(vat, copy.connection, id);
             }
@@ -182,64 +179,6 @@ public final class Continuations {
         call.message = chain.first().value();
     }
 
-    /** Acts on the alarm of a continuation whose vat runs here. */
-    public void ring(Alarms.Alarm alarm) {
-        long vat = alarm.vat();
-        Vat owner = vats.edit(vat);
-        boolean isLifetime = Names.isSystemVat(vat) || owner.isSession;
-        Continuation timer = isLifetime || homes.hasMoved(vat) ? continuations.peek(vat, alarm.id()) : null;
-        boolean isPutOff = timer != null
-                && timer.deadlineMillis != Act.Await.NEVER
-                && (isLifetime
-                        ? prolong(vat, alarm.id(), timer)
-                        : alarms.keepIfTied(timer.deadlineMillis, timer.sinceMillis, alarm));
-        if (!isPutOff) {
-            vats.post(owner, new Mail.Due(alarm.id()));
-        }
-    }
-
-    boolean hasElapsed(long sinceMillis, long lengthMillis) {
-        return alarms.leaps.remainingMillis(sinceMillis, lengthMillis) <= 0;
-    }
-
-    /** Hosts and sessions time how long things last, such as keys. Returns whether leaps have cut this one short. */
-    private boolean prolong(long vat, long id, Continuation timer) {
-        long remainingMillis =
-                alarms.leaps.remainingMillis(timer.sinceMillis, timer.deadlineMillis - timer.sinceMillis);
-        if (remainingMillis > 0) {
-            Continuation prolonged = Objects.requireNonNull(continuations.edit(vat, id));
-            prolonged.sinceMillis = store.timeMillis();
-            prolonged.deadlineMillis = store.timeMillis() + remainingMillis;
-            setAlarm(vat, id, prolonged);
-        }
-        return remainingMillis > 0;
-    }
-
-    /** Keeps the notice of a vat that has yet to arrive, since its source's clock may be behind this one, or of one whose turn is held. */
-    public void noticeOnArrival(long vat, long id) {
-        if (continuations.peek(vat, id) != null) {
-            dueOnArrival.put(vat, id, true);
-        }
-    }
-
-    /** Sets the alarms again that rang too soon, so that they ring by their times, and behind those that rang at the source. */
-    public void arrive(long vat) {
-        alarms.cancel(0, vat);
-        setAgain(vat, 0);
-    }
-
-    /** Sets a page of those alarms. The vat takes turns meanwhile. */
-    public void setAgain(long vat, long fromId) {
-        long[] ids = dueOnArrival.minors(vat, fromId, ALARMS_AT_ONCE);
-        for (long id : ids) {
-            dueOnArrival.remove(vat, id);
-            setAlarm(vat, id, Objects.requireNonNull(continuations.peek(vat, id)));
-        }
-        if (ids.length == ALARMS_AT_ONCE) {
-            alarms.set(0, new Alarms.Alarm(Alarms.Kind.BACKLOG, vat, vat, ids[ids.length - 1] + 1));
-        }
-    }
-
     /** Removes a saved message that will never run, and returns whether there was one. */
     public boolean drop(long vat, long id) {
         Continuation continuation = take(vat, id);
@@ -249,20 +188,8 @@ public final class Continuations {
         return continuation != null;
     }
 
-    private void setAlarm(long vat, long id, Continuation continuation) {
-        if (continuation.deadlineMillis != Act.Await.NEVER) {
-            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
-        }
-    }
-
     private void stopWaiting(long vat, long id, Continuation continuation) {
-        dueOnArrival.remove(vat, id);
-        if (continuation.deadlineMillis != Act.Await.NEVER && Names.maker(vat) == store.kernel()) {
-            alarms.withdraw(continuation.deadlineMillis, id);
-        } else if (continuation.deadlineMillis != Act.Await.NEVER) {
-            // It may have rung in an earlier kernel, whose time was ahead.
-            alarms.cancel(continuation.deadlineMillis, id);
-        }
+        timers.cancel(vat, id, continuation);
         if (continuation.connection != Continuation.NO_CONNECTION) {
             connections.cancelAwaitCut(vat, continuation.connection, id);
         }

@@ -42,7 +42,7 @@ public final class HeldTurns {
     /** The turn may have been an earlier leader's. */
     void runAgain(long vat) {
         remove(vat);
-        continuations.arrive(vat);
+        continuations.timers.resume(vat);
         wake(vat);
     }
 
@@ -69,7 +69,7 @@ public final class HeldTurns {
             unwritten.remove(turn);
             unwrittenBytes -= turn.unwrittenBytes();
             turn.close();
-            continuations.arrive(vat);
+            continuations.timers.resume(vat);
         }
     }
 
@@ -77,18 +77,10 @@ public final class HeldTurns {
         return !byVat.isEmpty() && byVat.containsKey(vat);
     }
 
-    /** Keeps a timer that has come due, if one that a held turn sets must go first. Returns whether it did. */
-    public boolean holdsBack(long vat, long timer) {
-        HeldTurn turn = byVat.get(vat);
-        Continuation due = turn == null ? null : continuations.peek(vat, timer);
-        boolean isLater = turn != null
-                && due != null
-                && due.deadlineMillis != Act.Await.NEVER
-                && due.deadlineMillis > turn.firstDueMillis;
-        if (isLater) {
-            continuations.noticeOnArrival(vat, timer);
-        }
-        return isLater;
+    /** The first deadline that a vat's held turn sets, which its later timers must wait for, or {@link Timers#ALL}. */
+    public long firstDueMillis(long vat) {
+        HeldTurn turn = byVat.isEmpty() ? null : byVat.get(vat);
+        return turn == null ? Timers.ALL : turn.firstDueMillis;
     }
 
     void add(HeldTurn turn) {

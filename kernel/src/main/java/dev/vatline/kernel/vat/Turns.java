@@ -463,7 +463,7 @@ public final class Turns {
 
         @Override
         public boolean hasElapsed(long sinceMillis, long lengthMillis) {
-            return continuations.hasElapsed(sinceMillis, lengthMillis);
+            return continuations.timers.hasElapsed(sinceMillis, lengthMillis);
         }
 
         @Override

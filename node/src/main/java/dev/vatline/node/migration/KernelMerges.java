@@ -75,8 +75,7 @@ final class KernelMerges implements Obstacle {
     /** An heir went through the alarms and entries that it was given in steps, each of which set an alarm for the next. */
     private static boolean isTidying(StoredGroup heir) {
         return heir.all(Space.ALARMS)
-                .map(row -> Alarms.Alarm.read(heir.open(row)))
-                .anyMatch(alarm -> alarm.kind() == Alarms.Kind.BACKLOG && Names.isSystemVat(alarm.vat()));
+                .anyMatch(row -> Names.isSystemVat(WaitingTimers.vatWithBacklog(row)));
     }
 
     private static boolean hasRow(StoredGroup kernel, Space space, int peer) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.migration;
 
+import dev.vatline.kernel.store.Alarms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -183,6 +184,38 @@ class MigrationsTest {
         assertThatThrownBy(() -> new GroupMigrator(kernel))
                 .isInstanceOf(CannotMigrateException.class)
                 .hasMessageContaining("beside another");
+    }
+
+    @Test
+    void timersThatHadRungAndWaitedInTablesOfTheirOwnBecomeAlarmsAgain() {
+        byte[] header = rows.get(new byte[] {Space.HEADER.code()}).clone();
+        header[5 + Space.ALARMS.code()] = 1;
+        header[5 + Space.CONTINUATIONS.code()] = 1;
+        rows.put(new byte[] {Space.HEADER.code()}, header);
+        long early = Names.of(0, 200, Names.Kind.RECORD);
+        long tied = Names.of(1, 200, Names.Kind.RECORD);
+        Encoder step = new Encoder().name(OBJECT);
+        Value.EMPTY.write(step);
+        step.names(new long[0]).number(5_000 + 1).raw(new byte[6], 0, 6);
+        rows.put(Key.toBytes(Space.CONTINUATIONS, VAT, early), step.finish());
+        rows.put(formerKey(WaitingTimers.EARLY, VAT, early), new byte[] {1});
+        rows.put(Key.toBytes(Space.ALARMS, 0, VAT), new Encoder().number(7).name(VAT).name(VAT).number(early).finish());
+        rows.put(formerKey(WaitingTimers.TIED, 1_000, tied), new Encoder().number(6).name(VAT).name(tied).number(4_000).finish());
+
+        finish(new GroupMigrator(kernel));
+
+        Alarms alarms = new Alarms(kernel.store());
+        assertThat(alarms.dueMillis()).isEqualTo(4_000);
+        assertThat(alarms.takeFirst()).isEqualTo(new Alarms.Alarm(Alarms.Kind.NOTICE, VAT, tied, 0));
+        assertThat(alarms.dueMillis()).isEqualTo(5_000);
+        assertThat(alarms.takeFirst()).isEqualTo(new Alarms.Alarm(Alarms.Kind.NOTICE, VAT, early, 0));
+        assertThat(kernel.store().size(Space.ALARMS)).isZero();
+        assertThat(kernel.all(new byte[] {WaitingTimers.EARLY})).isEmpty();
+        assertThat(kernel.all(new byte[] {WaitingTimers.TIED})).isEmpty();
+    }
+
+    private static byte[] formerKey(byte space, long major, long minor) {
+        return ByteBuffer.allocate(17).put(space).putLong(major).putLong(minor).array();
     }
 
     private Frame migrateAtGate(Consumer<Encoder> moveFrame) {

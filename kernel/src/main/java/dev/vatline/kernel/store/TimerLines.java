@@ -1,0 +1,162 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.base.Names;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The timers that wait in a line of their vat's own, and not among all vats' {@link Alarms}. A line has one alarm there. That
+ * lets a few timers fire and then goes behind all that are due, so lines take turns, and a long one keeps nobody waiting.
+ */
+public final class TimerLines {
+    private static final int TIMERS_AT_ONCE = 8;
+    private static final long NO_ALARM = 0;
+    private static final byte[] NO_VALUE = {0};
+
+    /** A timer's place in its line. Ids give the order in which timers were set only if one kernel made them all. */
+    public record Timer(long deadlineMillis, long setMillis, long id) {
+        private static final Comparator<Timer> ORDER = Comparator.comparingLong(Timer::deadlineMillis)
+                .thenComparingLong(Timer::setMillis)
+                .thenComparingLong(Timer::id);
+
+        private boolean isBefore(Timer other) {
+            return ORDER.compare(this, other) < 0;
+        }
+
+        private byte[] key(long vat) {
+            ByteBuffer rest = ByteBuffer.allocate(3 * Long.BYTES);
+            return Key.toBytes(Space.LINED_TIMERS, vat, rest.putLong(deadlineMillis).putLong(setMillis).putLong(id).array());
+        }
+
+        private static Timer of(byte[] key) {
+            ByteBuffer rest = ByteBuffer.wrap(key).position(1 + Long.BYTES);
+            return new Timer(rest.getLong(), rest.getLong(), rest.getLong());
+        }
+    }
+
+    private static final class Line {
+        /** None of its timers is before this. */
+        Timer from;
+
+        long length;
+        long alarmMillis = NO_ALARM;
+
+        Line(Timer from) {
+            this.from = from;
+        }
+
+        void write(Encoder out) {
+            out.number(from.deadlineMillis).number(from.setMillis).name(from.id);
+            out.number(length).number(alarmMillis);
+        }
+
+        static Line read(Decoder in) {
+            Line line = new Line(new Timer(in.number(), in.number(), in.name()));
+            line.length = in.number();
+            line.alarmMillis = in.number();
+            return line;
+        }
+    }
+
+    private final Store store;
+    private final Alarms alarms;
+    private final Table<Line> lines;
+
+    public TimerLines(Store store, Alarms alarms) {
+        this.store = store;
+        this.alarms = alarms;
+        lines = store.table(Space.TIMER_LINES, Line::write, Line::read);
+    }
+
+    /** Whether a vat's line may have a timer that is due. */
+    public boolean mayHaveDue(long vat) {
+        Line line = lines.peek(vat, 0);
+        return line != null && line.from.deadlineMillis <= store.timeMillis();
+    }
+
+    public void add(long vat, Timer timer) {
+        store.rowsToChange().insert(timer.key(vat), NO_VALUE);
+        Line line = lines.editOrAdd(vat, 0, () -> new Line(timer));
+        line.length++;
+        line.from = timer.isBefore(line.from) ? timer : line.from;
+        setAlarm(vat, line);
+    }
+
+    /** Returns whether it was in the line. */
+    public boolean remove(long vat, Timer timer) {
+        Line line = lines.peek(vat, 0);
+        boolean isLined = line != null && !timer.isBefore(line.from) && store.rows().get(timer.key(vat)) != null;
+        if (isLined) {
+            delete(vat, timer);
+        }
+        return isLined;
+    }
+
+    /**
+     * Acts on a line's alarm, and returns the timers that fire. A line that then has none up to {@code lastMillis} stops
+     * until it is {@linkplain #resume resumed}.
+     */
+    public List<Timer> ring(Alarms.Alarm alarm, long lastMillis) {
+        long vat = alarm.vat();
+        Line line = Objects.requireNonNull(lines.edit(vat, 0));
+        byte[] end = Key.toBytes(Space.LINED_TIMERS, vat + 1, 0);
+        List<Timer> first = store.rows().keys(line.from.key(vat), end, TIMERS_AT_ONCE + 1).stream()
+                .map(Timer::of)
+                .toList();
+        // The vat may still have timers among the alarms for this very instant, but none for an earlier one.
+        long untilMillis = Math.min(lastMillis, line.alarmMillis - 1);
+        List<Timer> due = first.stream()
+                .limit(TIMERS_AT_ONCE)
+                .filter(timer -> timer.deadlineMillis <= untilMillis)
+                .toList();
+        line.alarmMillis = NO_ALARM;
+        due.forEach(timer -> delete(vat, timer));
+        if (line.length > 0) {
+            line.from = first.get(due.size());
+            if (line.from.deadlineMillis <= lastMillis) {
+                setAlarm(vat, line);
+            }
+        }
+        return due;
+    }
+
+    public void resume(long vat) {
+        Line line = lines.edit(vat, 0);
+        if (line != null) {
+            setAlarm(vat, line);
+        }
+    }
+
+    private void delete(long vat, Timer timer) {
+        store.rowsToChange().delete(timer.key(vat));
+        Line line = Objects.requireNonNull(lines.edit(vat, 0));
+        if (--line.length == 0) {
+            cancelAlarm(vat, line);
+            lines.remove(vat, 0);
+        }
+    }
+
+    private void setAlarm(long vat, Line line) {
+        long dueMillis = Math.max(line.from.deadlineMillis + 1, store.timeMillis());
+        if (line.alarmMillis == NO_ALARM || dueMillis < line.alarmMillis) {
+            cancelAlarm(vat, line);
+            line.alarmMillis = dueMillis;
+            alarms.set(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(vat), 0));
+        }
+    }
+
+    private void cancelAlarm(long vat, Line line) {
+        if (line.alarmMillis != NO_ALARM) {
+            alarms.cancel(line.alarmMillis, alarmId(vat));
+        }
+    }
+
+    /** Other alarms have the vat's own name as their id, but none has a resolver's. */
+    private static long alarmId(long vat) {
+        return Names.beside(vat, 0, Names.Kind.RESOLVER);
+    }
+}

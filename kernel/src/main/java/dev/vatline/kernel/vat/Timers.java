@@ -1,0 +1,129 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Homes;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.TimerLines;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.wire.Act;
+import java.util.Objects;
+
+/**
+ * Puts each continuation that has a deadline into its vat's inbox when that comes, in order.
+ *
+ * <p>Most are an alarm each. One waits in its vat's {@linkplain TimerLines own line} instead if that vat has very many, or if it
+ * rings and may not be the vat's next to fire.
+ */
+public final class Timers {
+    /** What {@code lastMillis} is for a vat whose timers may all fire. */
+    public static final long ALL = Act.Await.NEVER;
+
+    /** And for one that does not run here yet. */
+    public static final long NONE = -1;
+
+    private final Store store;
+    private final Vats vats;
+    private final Homes homes;
+    private final Alarms alarms;
+    private final TimerLines lines;
+    private final Table<Continuation> continuations;
+
+    /** A vat has about this many alarms at most: 512, and fewer in tests with small parts. */
+    private final int mostAlarms;
+
+    /** The vat that has set the last timers, when, and how many. Saved counts do not show those yet. */
+    private long lastVat;
+
+    private long lastSetMillis;
+    private int setInARow;
+
+    Timers(Store store, Vats vats, Homes homes, Alarms alarms, Table<Continuation> continuations) {
+        this.store = store;
+        this.vats = vats;
+        this.homes = homes;
+        this.alarms = alarms;
+        this.continuations = continuations;
+        lines = new TimerLines(store, alarms);
+        mostAlarms = store.partBytes() / 256;
+    }
+
+    /** Acts on a continuation's own alarm. Its vat's timers may fire up to {@code lastMillis}. */
+    public void ring(Alarms.Alarm alarm, long lastMillis) {
+        long vat = alarm.vat();
+        boolean mayNotBeNext = lastMillis != ALL || lines.mayHaveDue(vat);
+        Continuation timer = mayNotBeNext || homes.hasMoved(vat) ? continuations.peek(vat, alarm.id()) : null;
+        // Alarms for one instant ring by their ids, and those of two kernels have no order.
+        if (timer != null && (mayNotBeNext || timer.deadlineMillis == alarms.dueMillis())) {
+            lines.add(vat, inLine(alarm.id(), timer));
+        } else if (lastMillis != NONE) {
+            fire(vat, alarm.id());
+        }
+    }
+
+    /** As {@link #ring}, for the alarm of a line. */
+    public void ringLine(Alarms.Alarm alarm, long lastMillis) {
+        lines.ring(alarm, lastMillis).forEach(timer -> fire(alarm.vat(), timer.id()));
+    }
+
+    /** Follows a vat's arrival, or the end of its held turn. All its timers may fire again. */
+    public void resume(long vat) {
+        lines.resume(vat);
+    }
+
+    boolean hasElapsed(long sinceMillis, long lengthMillis) {
+        return alarms.leaps.remainingMillis(sinceMillis, lengthMillis) <= 0;
+    }
+
+    void set(long vat, long id, Continuation timer) {
+        if (timer.deadlineMillis == Act.Await.NEVER) {
+            return;
+        }
+        setInARow = vat == lastVat && store.timeMillis() == lastSetMillis ? setInARow + 1 : 1;
+        lastVat = vat;
+        lastSetMillis = store.timeMillis();
+        if (setInARow + store.savedSizes.continuations(vat) > mostAlarms) {
+            lines.add(vat, inLine(id, timer));
+        } else {
+            alarms.set(timer.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
+        }
+    }
+
+    void cancel(long vat, long id, Continuation timer) {
+        if (timer.deadlineMillis == Act.Await.NEVER || lines.remove(vat, inLine(id, timer))) {
+            return;
+        }
+        if (Names.maker(vat) == store.kernel()) {
+            alarms.withdraw(timer.deadlineMillis, id);
+        } else {
+            // It may have rung in an earlier kernel, whose time was ahead.
+            alarms.cancel(timer.deadlineMillis, id);
+        }
+    }
+
+    private void fire(long vat, long id) {
+        Vat owner = vats.edit(vat);
+        Continuation lifetime = Names.isSystemVat(vat) || owner.isSession ? continuations.peek(vat, id) : null;
+        if (lifetime == null || !prolong(vat, id, lifetime)) {
+            vats.post(owner, new Mail.Due(id));
+        }
+    }
+
+    /** Hosts and sessions time how long things last, such as keys. Returns whether leaps have cut this one short. */
+    private boolean prolong(long vat, long id, Continuation timer) {
+        long remainingMillis =
+                alarms.leaps.remainingMillis(timer.sinceMillis, timer.deadlineMillis - timer.sinceMillis);
+        if (remainingMillis > 0) {
+            Continuation prolonged = Objects.requireNonNull(continuations.edit(vat, id));
+            prolonged.sinceMillis = store.timeMillis();
+            prolonged.deadlineMillis = store.timeMillis() + remainingMillis;
+            set(vat, id, prolonged);
+        }
+        return remainingMillis > 0;
+    }
+
+    private static TimerLines.Timer inLine(long id, Continuation timer) {
+        return new TimerLines.Timer(timer.deadlineMillis, timer.sinceMillis, id);
+    }
+}
