@@ -58,7 +58,6 @@ class StuckFramesTest {
     }
 
     @Test
-    @ExpectedToFail("a move settles only when all that its source had sent has passed, whichever vat sent it")
     void aMoveSettlesIfItsVatHadNoPartInThatCall() {
         long bystander = script.vat("bystander", 0);
         relayToASilentKernel(script.vat("trader", 0));
@@ -67,6 +66,37 @@ class StuckFramesTest {
         script.rig.clock.runFor(30_000);
 
         assertThat(script.kernel(0).moves()).isEmpty();
+    }
+
+    @Test
+    void aMoveSettlesThoughItsVatsLastCallsFollowedThatCallOnItsLink() {
+        long bystander = script.vat("bystander", 0);
+        long bank = script.vat("bank", 1);
+        relayToASilentKernel(script.vat("trader", 0));
+
+        long moved = script.move(bystander, 0, 1);
+        while (!client.isTold(moved)) {
+            client.tell(bystander, "trade", bank);
+            script.rig.clock.runFor(10);
+        }
+        script.rig.clock.runFor(5_000);
+
+        assertThat(script.kernel(0).moves()).isEmpty();
+    }
+
+    @Test
+    void theMoveOfTheVatThatMadeThatCallWaitsForItAlsoUnderANewLeader() {
+        long trader = script.vat("trader", 0);
+        relayToASilentKernel(trader);
+
+        client.await(script.move(trader, 0, 1));
+        script.rig.machines.getFirst().crash(100);
+        script.rig.clock.runFor(30_000);
+        assertThat(script.kernel(0).moves()).hasSize(1);
+        script.rig.clock.runFor(120_000);
+
+        assertThat(script.kernel(0).moves()).isEmpty();
+        assertThat(script.seen).containsExactly("first");
     }
 
     /** The trader's calls are on its kernel's link to itself, where each that passes has the entries looked at again. */

@@ -134,7 +134,7 @@ public record Arriving(
         } else if (move.phase == Phase.SETTLING) {
             settled(move.vat);
         }
-        boolean isCleared = move.phase != Phase.DISCARDING || rows.clear(move.vat, move.walk, false);
+        boolean isCleared = move.phase != Phase.DISCARDING || rows.discardCopy(move.vat, move.walk);
         if (isCleared && !protocol.retirement.reviewKept(move.vat)) {
             moves.arriving.remove(move.vat);
         }

@@ -229,7 +229,7 @@ public final class Leaving {
         if (move.phase == Phase.COPYING) {
             shipping.sendPage(move);
             move.walkedBytes = move.sentBytes;
-        } else if (move.phase == Phase.CLEARING && rows.clear(move.vat, move.walk, true)) {
+        } else if (move.phase == Phase.CLEARING && rows.clearDeparted(move)) {
             move.enter(Phase.SETTLING);
         }
     }
@@ -242,7 +242,6 @@ public final class Leaving {
         MoveOut move = edit(peeked);
         shipping.sendCut(move, versions.apply(vats.edit(move.vat)));
         protocol.homes.point(move.vat, move.target, move.last);
-        move.unpassed = protocol.links.hurryUnpassed();
         move.enter(Phase.CLEARING);
         if (departures.size() < MOST_DEPARTURES) {
             departures.add(move.describe(store.kernel()));
@@ -285,7 +284,7 @@ public final class Leaving {
     private boolean isSettled(MoveOut move) {
         return (move.isRecorded || isHopeless(move))
                 && !protocol.abandonments.awaitsRepair()
-                && protocol.links.havePassed(move.unpassed);
+                && move.unpassed.havePassed(protocol.links);
     }
 
     private boolean mustGiveUp(MoveOut move) {

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.kernel.vat.MoveOut;
+import java.util.function.Consumer;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
@@ -188,18 +190,30 @@ public final class VatRows {
         }
     }
 
-    /** Deletes a page of the rows of a vat that does not run here, and returns whether all are gone. */
-    boolean clear(long vat, RowWalk walk, boolean hasLeft) {
-        return walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
-            if (hasLeft && Space.of(key) == Space.EXPORTS) {
-                protocol.homes.noteDeparted(Key.of(key).major(), vat);
+    /** Deletes a page of the rows of a vat that has left, and returns whether all are gone. */
+    boolean clearDeparted(MoveOut move) {
+        return clear(move.vat, move.walk, key -> {
+            if (Space.of(key) == Space.EXPORTS) {
+                protocol.homes.noteDeparted(Key.of(key).major(), move.vat);
+            } else if (Space.of(key) == Space.ENTRIES) {
+                protocol.retirement.awaitFrames(move.vat, Key.of(key).minor(), move.unpassed);
             }
-            if (!hasLeft && Space.of(key) == Space.CONTINUATIONS && !protocol.abandonments.isEmpty()) {
+        });
+    }
+
+    /** The same, for a vat that will not come after all. */
+    boolean discardCopy(long vat, RowWalk walk) {
+        return clear(vat, walk, key -> {
+            if (Space.of(key) == Space.CONTINUATIONS && !protocol.abandonments.isEmpty()) {
                 // Its source may have been lost between handing over this kept call and the cut.
-                protocol.transit.forget(Objects.requireNonNull(
-                                continuations.peek(vat, Key.of(key).minor()))
-                        .rest());
+                protocol.transit.forget(Objects.requireNonNull(continuations.peek(vat, Key.of(key).minor())).rest());
             }
+        });
+    }
+
+    private boolean clear(long vat, RowWalk walk, Consumer<byte[]> beforeDeleting) {
+        return walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
+            beforeDeleting.accept(key);
             write(vat, new CopiedRow(key, null), Homes.NOWHERE);
             return 0;
         });

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Watcher;
@@ -116,6 +117,20 @@ public final class Retirement {
             kept.put(vat, name, true);
         } else {
             kept.remove(vat, name);
+        }
+    }
+
+    /** Adds the last frames of an entry whose vat has left. Its copy is kept at the vat's new home until they have passed. */
+    public void awaitFrames(long vat, long name, AwaitedFrames awaited) {
+        Entry entry = Objects.requireNonNull(clists.peek(vat, name));
+        awaited.add(links, entry.handle.home, name, entry.lastFrame);
+        for (long position : entry.handle.followed()) {
+            if (Position.sender(position) == self && Position.sequence(position) > entry.lastFrame) {
+                awaited.add(links, entry.handle.home, name, Position.sequence(position));
+            }
+        }
+        if (entry.outcome instanceof Outcome.Reference(long object)) {
+            awaited.add(links, entry.lastDirectKernel(object), object, entry.lastDirectSequence());
         }
     }
 

@@ -139,19 +139,6 @@ public final class Links {
         }
     }
 
-    /** Hurries every link with frames that may not have passed. Returns the last of each, with its receiver as the sender. */
-    public long[] hurryUnpassed() {
-        int[] receivers = IntStream.concat(
-                        IntStream.of(self),
-                        links.keySet().stream().mapToInt(peer -> peer).sorted())
-                .filter(receiver -> passed(receiver) < sent(receiver))
-                .toArray();
-        Arrays.stream(receivers).forEach(this::hurry);
-        return Arrays.stream(receivers)
-                .mapToLong(receiver -> Position.of(receiver, sent(receiver)))
-                .toArray();
-    }
-
     /** The next frame that this kernel has sent to itself. It must go to the gate at once. */
     public @Nullable Envelope takeLocal() {
         return local.poll();
@@ -257,11 +244,6 @@ public final class Links {
 
     private @Nullable StuckFrames stuckAt(int receiver) {
         return receiver == self ? gate.stuck(self) : isClosed(receiver) ? null : link(receiver).stuck;
-    }
-
-    /** Whether the frames that {@link #hurryUnpassed} returned have passed. */
-    public boolean havePassed(long[] unpassed) {
-        return Arrays.stream(unpassed).allMatch(last -> passed(Position.sender(last)) >= Position.sequence(last));
     }
 
     /** Whether a position, on any link into {@code home}, is known here to have passed. */

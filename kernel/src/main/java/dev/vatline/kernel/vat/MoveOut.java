@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.VatMove;
@@ -47,8 +48,8 @@ public final class MoveOut {
 
     public boolean isRecorded;
 
-    /** For each link, as a position with the receiver in place of the sender: the last frame before the cut. */
-    public long[] unpassed = Fence.NONE;
+    /** The last frames of the entries that have been cleared, if they had not passed by then. */
+    public AwaitedFrames unpassed = new AwaitedFrames();
 
     /** Its first objects, whose new home is published once it runs there. */
     public long[] objects = {};
@@ -85,8 +86,8 @@ public final class MoveOut {
         walk.write(
                 out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
-        out.flag(isRecorded).names(unpassed).names(objects);
-        out.flag(isSendingHeads);
+        unpassed.write(out.flag(isRecorded));
+out.names(objects).flag(isSendingHeads);
     }
 
     public static MoveOut read(Decoder in) {
@@ -98,7 +99,7 @@ public final class MoveOut {
         move.confirmedBytes = in.number();
         move.walkedBytes = in.number();
         move.isRecorded = in.flag();
-        move.unpassed = in.names();
+        move.unpassed = AwaitedFrames.read(in);
         move.objects = in.names();
         move.isSendingHeads = in.flag();
         return move;
