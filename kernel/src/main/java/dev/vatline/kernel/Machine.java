@@ -484,7 +484,7 @@ final class Machine implements Kernel {
         switch (task.kind()) {
             case VAT -> steps = hosting.scheduler.run(task.subject(), budget, slice);
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
-            case POSITION, SEAM, POSTPONED, RELAY -> protocol.router.release(task);
+            case POSITION, SEAM, POSTPONED, RELAY, REQUEST -> protocol.router.release(task);
             case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }

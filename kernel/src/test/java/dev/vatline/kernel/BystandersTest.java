@@ -6,16 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One vat floods a queue that it shares with Ann, who has no part in that. */
 class BystandersTest {
     private static final int FLOOD = 5000;
+
+    /** Why all that a link holds goes again. */
+    enum Ending {
+        NEW_ROUTE,
+        NEW_SENDER,
+        NEW_RECEIVER
+    }
 
     private final Script script = new Script(Settings.DEFAULT.withChunkBytes(4 << 10));
     private final Caller client = script.client;
@@ -83,21 +94,40 @@ class BystandersTest {
         script.finish();
     }
 
-    @Test
-    @ExpectedToFail("a stored frame does not say whose it is, so all that goes again goes oldest first")
-    void norDoesHerCallFromDuringTheCut() {
+    @ParameterizedTest
+    @EnumSource
+    void herCallFromDuringACutDoesNotWaitForItsBacklog(Ending ending) {
         long bob = floodDuringACut();
         client.tell(ann, "call", bob);
         script.rig.clock.runFor(1_000);
 
-        script.rig.machines.get(1).use(kernel -> kernel.routeChanged(2));
-        script.rig.clock.runUntil("hers had come", () -> !script.seen.isEmpty());
+        switch (ending) {
+            case NEW_ROUTE -> script.rig.machines.get(1).use(kernel -> kernel.routeChanged(2));
+            case NEW_SENDER -> script.rig.machines.get(1).crash(100);
+            case NEW_RECEIVER -> script.rig.machines.get(2).crash(10_000);
+        }
+        script.rig.clock.runUntil("all had come", () -> flooded == FLOOD && !script.seen.isEmpty());
 
         assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
+        script.finish();
     }
 
     @Test
-    @ExpectedToFail("a kernel's directory is one vat, which reads its mail in order")
+    void herCallsDoNotWaitThoughTheyHaveBecomeABacklogThemselves() {
+        int calls = 100;
+        long bob = floodDuringACut();
+        script.rig.network.freeze(1, 2, 1_000L * calls);
+        for (int call = 0; call < calls; call++) {
+            client.tell(ann, "call", bob);
+            script.rig.clock.runFor(900);
+        }
+
+        script.rig.clock.runUntil("hers had come", () -> script.seen.size() == calls);
+
+        assertThat(Integer.parseInt(script.seen.getLast())).isLessThan(FLOOD / 4);
+    }
+
+    @Test
     void herRequestToTheDirectoryDoesNotWaitForTheFloodsRequests() {
         script.on("flood", play -> {
             IntStream.range(0, 50).forEach(_ -> play.tell(Names.host(1), "flooded"));
@@ -114,6 +144,27 @@ class BystandersTest {
         script.rig.clock.runUntil("hers had come", () -> !script.seen.isEmpty());
 
         assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 2);
+    }
+
+    @Test
+    void theFloodsRequestsToTheDirectoryKeepTheirOrderThroughCrashes() {
+        List<Integer> served = new ArrayList<>();
+        script.on(
+                "flood",
+                play -> IntStream.range(0, FLOOD).forEach(number -> play.tell(Names.host(1), "serve " + number)));
+        Machine machine = script.rig.machines.get(1);
+        script.on("serve", play -> machine.onCommit(() -> served.add(play.number())));
+        machine.crawl();
+
+        client.tell(flooder, "flood");
+        for (int crash = 0; crash < 20; crash++) {
+            script.rig.clock.runFor(500 + crash);
+            machine.crash(10);
+        }
+        script.settle();
+
+        assertThat(served).isEqualTo(IntStream.range(0, FLOOD).boxed().toList());
+        script.finish();
     }
 
     /** Returns Bob, who is beside the flood's sink. The cut lasts five more seconds. */

@@ -77,7 +77,12 @@ class TimerLinesTest {
         Timer timer = new Timer(timers.size(), play.delivery.fresh(Names.Kind.RECORD), deadlineMillis);
         timers.add(timer);
         play.act(new Act.Await(
-                timer.id, play.self(), value("ring " + timer.number, play.argument(0)), new long[0], 1, deadlineMillis));
+                timer.id,
+                play.self(),
+                value("ring " + timer.number, play.argument(0)),
+                new long[0],
+                1,
+                deadlineMillis));
     }
 
     private void cancel(Play play, Timer timer) {

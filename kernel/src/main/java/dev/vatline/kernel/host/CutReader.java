@@ -61,7 +61,13 @@ public final class CutReader {
 
     /** The spaces that grow with the data. */
     private static final Set<Space> LARGE = EnumSet.of(
-            Space.STATES, Space.OBJECT_ROWS, Space.CONTINUATIONS, Space.ENTRIES, Space.EXPORTS, Space.ALARMS, Space.LINED_TIMERS);
+            Space.STATES,
+            Space.OBJECT_ROWS,
+            Space.CONTINUATIONS,
+            Space.ENTRIES,
+            Space.EXPORTS,
+            Space.ALARMS,
+            Space.LINED_TIMERS);
 
     private final Listener listener;
     private final LinkSurvey links = new LinkSurvey();

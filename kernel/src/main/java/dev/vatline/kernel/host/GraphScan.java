@@ -71,7 +71,7 @@ public final class GraphScan {
                     AGENDA,
                     ALARMS,
                     LINKS,
-HEAVY_RUNS,
+                    HEAVY_RUNS,
                     ARRIVALS,
                     OBSTACLES,
                     SEAMS,

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.vat.Timers;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -20,6 +19,7 @@ import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.TimeWaits;
+import dev.vatline.kernel.vat.Timers;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.VatMeters;
@@ -102,6 +102,7 @@ public record Scheduler(
                     vats.wake(vat);
                 }
             }
+            case REQUEST -> protocol.hostCallers.ring(alarm);
             case CONNECTION -> protocol.connections.ring(alarm);
         }
     }
@@ -263,6 +264,7 @@ public record Scheduler(
                 }
             }
             case Mail.Due(long continuation) -> resume(vat, continuation, true);
+            case Mail.NextRequest turn -> protocol.hostCallers.giveTurn(turn);
             case Mail.Resume _ -> {}
             case Mail.RetryParked retry -> parking.parkedTurns.retrySome(retry);
         }

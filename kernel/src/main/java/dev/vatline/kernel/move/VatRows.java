@@ -1,7 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.kernel.vat.MoveOut;
-import java.util.function.Consumer;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
@@ -15,6 +13,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Heap;
+import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.RowWalk;
 import java.nio.ByteBuffer;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -206,7 +206,9 @@ public final class VatRows {
         return clear(vat, walk, key -> {
             if (Space.of(key) == Space.CONTINUATIONS && !protocol.abandonments.isEmpty()) {
                 // Its source may have been lost between handing over this kept call and the cut.
-                protocol.transit.forget(Objects.requireNonNull(continuations.peek(vat, Key.of(key).minor())).rest());
+                protocol.transit.forget(Objects.requireNonNull(
+                                continuations.peek(vat, Key.of(key).minor()))
+                        .rest());
             }
         });
     }

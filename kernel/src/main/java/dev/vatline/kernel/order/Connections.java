@@ -101,11 +101,21 @@ public final class Connections {
     private final Places places;
     private final Homes homes;
     private final Mailboxes mailboxes;
+    private final HostCallers hostCallers;
     private final Table<Connection> connections;
     private final Rosters<Long> waiters;
     private final Table<Sweep> sweeps;
 
-    Connections(Store store, Caps caps, Alarms alarms, Links links, Places places, Homes homes, Mailboxes mailboxes) {
+    Connections(
+            Store store,
+            Caps caps,
+            Alarms alarms,
+            Links links,
+            Places places,
+            Homes homes,
+            Mailboxes mailboxes,
+            HostCallers hostCallers) {
+        this.hostCallers = hostCallers;
         this.homes = homes;
         this.store = store;
         this.caps = caps;
@@ -178,6 +188,7 @@ public final class Connections {
 
     /** Takes a delivered call off its connection's count. If the vat has moved, the credit is sent after it. */
     void credit(Charge charge, boolean isBehind) {
+        hostCallers.noteCredit(charge);
         if (!homes.isHere(charge.vat())) {
             links.post(homes.kernelOf(charge.vat()), homes.fenceOf(charge.vat()), false)
                     .fill(new Frame.Credit(charge, isBehind));

@@ -34,6 +34,9 @@ public sealed interface Mail {
     /** A timer or a timeout whose time has come. It waits behind earlier mail, so timers that start work cannot outrun it. */
     record Due(long continuation) implements Mail {}
 
+    /** For the system vat: a flow's next request waits at the gate until this is read. See {@link HostCallers}. */
+    record NextRequest(long flow, long position) implements Mail {}
+
     default void write(Encoder out) {
         switch (this) {
             case Delivery(Call call) -> call.writeFields(out.tag(0));
@@ -44,6 +47,7 @@ public sealed interface Mail {
             case RetryParked(String program, long fromId) ->
                 out.tag(4).text(program).name(fromId);
             case Due(long continuation) -> out.tag(5).name(continuation);
+            case NextRequest(long flow, long position) -> out.tag(6).name(flow).name(position);
         }
     }
 
@@ -56,6 +60,7 @@ public sealed interface Mail {
             case 3 -> new Resume(in.name());
             case 4 -> new RetryParked(in.text(), in.name());
             case 5 -> new Due(in.name());
+            case 6 -> new NextRequest(in.name(), in.name());
             default -> throw Decoder.unknown("mail", tag);
         };
     }

@@ -17,6 +17,9 @@ public interface Mailboxes {
     /** Whether a vat has many answers that it has yet to read, in a kernel that is behind. */
     boolean isBehindWithAnswers(long vat);
 
+    /** The length of an open vat's inbox. */
+    long unreadMail(long vat);
+
     /** About how much mail waits for nothing but the processor. */
     long runnableMail();
 

@@ -19,6 +19,7 @@ public final class Protocol {
     public final Aliases aliases;
     public final Links links;
     public final Seams seams;
+    public final HostCallers hostCallers;
     public final Homes homes;
     public final Exports exports;
     final Handles handles;
@@ -56,7 +57,8 @@ public final class Protocol {
         homes = new Homes(store, mailboxes, abandonments, aliases);
         exports = new Exports(store, homes, mailboxes);
         seams = new Seams(store, agenda);
-        Gate gate = new Gate(store, exports::nextKernel, agenda, seams, abandonments);
+        hostCallers = new HostCallers(store, agenda, alarms, mailboxes);
+        Gate gate = new Gate(store, exports::nextKernel, hostCallers::holdsBack, agenda, seams, abandonments);
         links = new Links(
                 store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 
@@ -73,7 +75,7 @@ public final class Protocol {
         retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
-        connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
+        connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
                 store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Watcher;
@@ -11,6 +10,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
@@ -123,9 +123,11 @@ public final class Retirement {
     /** Adds the last frames of an entry whose vat has left. Its copy is kept at the vat's new home until they have passed. */
     public void awaitFrames(long vat, long name, AwaitedFrames awaited) {
         Entry entry = Objects.requireNonNull(clists.peek(vat, name));
-        awaited.add(links, entry.handle.home, name, entry.lastFrame);
+        // One that was let go and has been given again may have turned to another home since.
+        long lastFrame = entry.handle.weight == 0 ? entry.lastFrame : 0;
+        awaited.add(links, entry.handle.home, name, lastFrame);
         for (long position : entry.handle.followed()) {
-            if (Position.sender(position) == self && Position.sequence(position) > entry.lastFrame) {
+            if (Position.sender(position) == self && Position.sequence(position) > lastFrame) {
                 awaited.add(links, entry.handle.home, name, Position.sequence(position));
             }
         }

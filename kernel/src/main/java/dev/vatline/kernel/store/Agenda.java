@@ -33,7 +33,9 @@ public final class Agenda {
         /** An abandoned kernel whose outbox still has frames. */
         ABANDONED_LINK,
         /** A position whose frame has passed at the end of a detour, and that frames were parked for. */
-        RELAY
+        RELAY,
+        /** The position of a request to the host, whose caller has its next turn. */
+        REQUEST
     }
 
     /** One piece of work. */

@@ -23,7 +23,9 @@ public final class Alarms {
         /** The detail is a client's cut that need no longer be remembered. */
         PARTING,
         /** The vat's {@linkplain TimerLines line} may have timers that are due. */
-        LINE
+        LINE,
+        /** The request to the host, at the position in the detail, may pass the gate. */
+        REQUEST
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

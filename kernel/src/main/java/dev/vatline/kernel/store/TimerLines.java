@@ -1,6 +1,5 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.nio.ByteBuffer;
@@ -14,7 +13,7 @@ import java.util.Objects;
  */
 public final class TimerLines {
     private static final int TIMERS_AT_ONCE = 8;
-    private static final long NO_ALARM = 0;
+    private static final long NO_ALARM = Long.MAX_VALUE;
     private static final byte[] NO_VALUE = {0};
 
     /** A timer's place in its line. Ids give the order in which timers were set only if one kernel made them all. */
@@ -29,7 +28,10 @@ public final class TimerLines {
 
         private byte[] key(long vat) {
             ByteBuffer rest = ByteBuffer.allocate(3 * Long.BYTES);
-            return Key.toBytes(Space.LINED_TIMERS, vat, rest.putLong(deadlineMillis).putLong(setMillis).putLong(id).array());
+            return Key.toBytes(
+                    Space.LINED_TIMERS,
+                    vat,
+                    rest.putLong(deadlineMillis).putLong(setMillis).putLong(id).array());
         }
 
         private static Timer of(byte[] key) {
@@ -72,10 +74,14 @@ public final class TimerLines {
         lines = store.table(Space.TIMER_LINES, Line::write, Line::read);
     }
 
-    /** Whether a vat's line may have a timer that is due. */
-    public boolean mayHaveDue(long vat) {
+    public boolean has(long vat) {
+        return lines.peek(vat, 0) != null;
+    }
+
+    /** Whether a vat's line may have a timer, or one that goes before it. */
+    public boolean mayReach(long vat, Timer timer) {
         Line line = lines.peek(vat, 0);
-        return line != null && line.from.deadlineMillis <= store.timeMillis();
+        return line != null && !timer.isBefore(line.from);
     }
 
     public void add(long vat, Timer timer) {
@@ -83,13 +89,12 @@ public final class TimerLines {
         Line line = lines.editOrAdd(vat, 0, () -> new Line(timer));
         line.length++;
         line.from = timer.isBefore(line.from) ? timer : line.from;
-        setAlarm(vat, line);
+        setAlarm(vat, line, line.from.deadlineMillis);
     }
 
     /** Returns whether it was in the line. */
     public boolean remove(long vat, Timer timer) {
-        Line line = lines.peek(vat, 0);
-        boolean isLined = line != null && !timer.isBefore(line.from) && store.rows().get(timer.key(vat)) != null;
+        boolean isLined = mayReach(vat, timer) && store.rows().get(timer.key(vat)) != null;
         if (isLined) {
             delete(vat, timer);
         }
@@ -107,8 +112,9 @@ public final class TimerLines {
         List<Timer> first = store.rows().keys(line.from.key(vat), end, TIMERS_AT_ONCE + 1).stream()
                 .map(Timer::of)
                 .toList();
-        // The vat may still have timers among the alarms for this very instant, but none for an earlier one.
-        long untilMillis = Math.min(lastMillis, line.alarmMillis - 1);
+        // Any other alarm for this very instant may be an earlier timer of the same vat.
+        long rungMillis = Math.min(line.alarmMillis, alarms.dueMillis() - 1);
+        long untilMillis = Math.min(lastMillis, rungMillis);
         List<Timer> due = first.stream()
                 .limit(TIMERS_AT_ONCE)
                 .filter(timer -> timer.deadlineMillis <= untilMillis)
@@ -118,7 +124,8 @@ public final class TimerLines {
         if (line.length > 0) {
             line.from = first.get(due.size());
             if (line.from.deadlineMillis <= lastMillis) {
-                setAlarm(vat, line);
+                boolean isTied = line.from.deadlineMillis == alarms.dueMillis();
+                setAlarm(vat, line, line.from.deadlineMillis + (isTied ? 1 : 0));
             }
         }
         return due;
@@ -127,7 +134,7 @@ public final class TimerLines {
     public void resume(long vat) {
         Line line = lines.edit(vat, 0);
         if (line != null) {
-            setAlarm(vat, line);
+            setAlarm(vat, line, line.from.deadlineMillis);
         }
     }
 
@@ -140,8 +147,8 @@ public final class TimerLines {
         }
     }
 
-    private void setAlarm(long vat, Line line) {
-        long dueMillis = Math.max(line.from.deadlineMillis + 1, store.timeMillis());
+    private void setAlarm(long vat, Line line, long deadlineMillis) {
+        long dueMillis = Math.max(deadlineMillis, store.timeMillis());
         if (line.alarmMillis == NO_ALARM || dueMillis < line.alarmMillis) {
             cancelAlarm(vat, line);
             line.alarmMillis = dueMillis;
@@ -155,8 +162,8 @@ public final class TimerLines {
         }
     }
 
-    /** Other alarms have the vat's own name as their id, but none has a resolver's. */
+    /** It sorts after the ids of timers. It looks like a resolver's name, which no other alarm's does. */
     private static long alarmId(long vat) {
-        return Names.beside(vat, 0, Names.Kind.RESOLVER);
+        return Long.MAX_VALUE - vat;
     }
 }

@@ -43,7 +43,8 @@ public final class AwaitedFrames {
     public void write(Encoder out) {
         LongStream.Builder names = LongStream.builder();
         wholeLinks.forEach((receiver, sequence) -> names.add(Position.of(receiver, sequence)));
-        frames.forEach(frame -> names.add(Names.NONE).add(frame.target).add(Position.of(frame.receiver, frame.sequence)));
+        frames.forEach(
+                frame -> names.add(Names.NONE).add(frame.target).add(Position.of(frame.receiver, frame.sequence)));
         out.names(names.build().toArray());
     }
 

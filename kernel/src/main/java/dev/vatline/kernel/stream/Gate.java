@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.store.Agenda;
@@ -31,6 +32,7 @@ public final class Gate {
     private static final int FOR_SEAM = 1;
     private static final int FOR_LATER = 2;
     private static final int FOR_RELAY = 3;
+    private static final int FOR_HOST = 4;
 
     /** Among kernels that can reach each other, a frame leaves the gate sooner than this. */
     private static final long STUCK_MILLIS = 2_000;
@@ -42,6 +44,11 @@ public final class Gate {
 
     /** What {@code nextKernel} says of a frame that is not for an object. */
     public static final int NOT_FOR_OBJECT = -1;
+
+    /** Says whether a request from this kernel to its own host waits for a task to release it. */
+    public interface HostLine {
+        boolean holdsBack(Call request, long position);
+    }
 
     /** How far the link from one kernel has got. */
     static final class Arrivals {
@@ -91,6 +98,7 @@ public final class Gate {
     private final Seams seams;
     private final Abandonments abandonments;
     private final ToIntFunction<Frame> nextKernel;
+    private final HostLine hostLine;
     private final Gaps gaps;
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
@@ -106,12 +114,19 @@ public final class Gate {
     private long ownListMillis;
 
     /** {@code nextKernel} says where a frame for an object goes from here: this kernel, if its vat is here. */
-    public Gate(Store store, ToIntFunction<Frame> nextKernel, Agenda agenda, Seams seams, Abandonments abandonments) {
+    public Gate(
+            Store store,
+            ToIntFunction<Frame> nextKernel,
+            HostLine hostLine,
+            Agenda agenda,
+            Seams seams,
+            Abandonments abandonments) {
         this.abandonments = abandonments;
         this.store = store;
         this.agenda = agenda;
         this.seams = seams;
         this.nextKernel = nextKernel;
+        this.hostLine = hostLine;
         gaps = new Gaps(store);
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
@@ -121,7 +136,7 @@ public final class Gate {
     /** Takes a frame that has not come before. Returns whether it passes, and then it must be acted on at once. */
     public boolean arrive(Envelope envelope) {
         Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
-        boolean passes = tryToPass(envelope, link);
+        boolean passes = tryToPass(envelope, link, false);
         long position = envelope.position();
         long next = Position.of(Position.sender(position), link.received + 1);
         if (gaps.covers(position, position)) {
@@ -150,6 +165,7 @@ public final class Gate {
             case SEAM -> FOR_SEAM;
             case POSTPONED -> FOR_LATER;
             case RELAY -> FOR_RELAY;
+            case REQUEST -> FOR_HOST;
             default -> FOR_POSITION;
         };
         Long position = obstacles.remove(task.subject(), kind);
@@ -163,7 +179,7 @@ public final class Gate {
         }
         Arrivals link = Objects.requireNonNull(arrivals.edit(Position.sender(position), 0));
         link.parked--;
-        return tryToPass(frame.envelope, link) ? frame.envelope : null;
+        return tryToPass(frame.envelope, link, kind == FOR_HOST) ? frame.envelope : null;
     }
 
     /** Keeps the position of a frame that has just left the gate from having passed, until {@link #endRelay}. */
@@ -296,7 +312,7 @@ public final class Gate {
         long passed = passed(sender);
         Parked oldest = parkedFrames(sender) == 0 ? null : parked.peek(Position.of(sender, passed + 1), 0);
         StuckFrames stuck = stuckFrames.isEmpty() ? null : stuckFrames.remove(sender);
-        if (oldest == null || !isOld(oldest)) {
+        if (oldest == null || !isOld(oldest) || obstacles.peek(oldest.envelope.position(), FOR_HOST) != null) {
             return null;
         }
         if (stuck == null || stuck.passed != passed) {
@@ -344,7 +360,7 @@ public final class Gate {
         agenda.add(kind, subject);
     }
 
-    private boolean tryToPass(Envelope envelope, Arrivals link) {
+    private boolean tryToPass(Envelope envelope, Arrivals link, boolean hasWaitedForHost) {
         long obstacle = firstUnpassed(envelope);
         if (obstacle != Position.NONE) {
             park(envelope, link, obstacle, relayed(obstacle) == null ? FOR_POSITION : FOR_RELAY);
@@ -356,6 +372,10 @@ public final class Gate {
             park(envelope, link, splice.ticket(), FOR_SEAM);
             return false;
         }
+        if (!hasWaitedForHost && waitsForHost(envelope)) {
+            park(envelope, link, envelope.position(), FOR_HOST);
+            return false;
+        }
         if (!abandonments.isEmpty() && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded)) {
             envelope.strand();
         }
@@ -363,6 +383,13 @@ public final class Gate {
             schedule(Agenda.Kind.POSITION, envelope.position());
         }
         return true;
+    }
+
+    private boolean waitsForHost(Envelope envelope) {
+        return envelope.frame() instanceof Call call
+                && call.target() == Names.host(store.kernel())
+                && Position.sender(envelope.position()) == store.kernel()
+                && hostLine.holdsBack(call, envelope.position());
     }
 
     private MoveFrame.@Nullable Relayed relayed(long position) {

@@ -12,9 +12,6 @@ import java.util.stream.LongStream;
  * again, also under a new leader. A link with only light flows has no rows here.
  */
 final class HeavyRuns {
-    /** That bounds what a new leader reads, and the gaps that the receiver must remember. */
-    private static final int MOST_RUNS = 4096;
-
     /** Bundles with consecutive positions, in one of the {@link SendQueue}'s queues. */
     record Run(long queue, long firstSequence, long lastSequence, long cost) {
         void write(Encoder out) {
@@ -28,20 +25,25 @@ final class HeavyRuns {
 
     private final Table<Run> rows;
     private final int peer;
+    /** That bounds what a new leader reads, and the gaps that the receiver must remember. */
+    private final int mostRuns;
+
     private long head;
     private long tail;
 
-    HeavyRuns(Table<Run> rows, int peer) {
+    /** With the usual {@code partBytes} it has room for 16,384 runs. */
+    HeavyRuns(Table<Run> rows, int peer, int partBytes) {
         this.rows = rows;
         this.peer = peer;
-        long[] indexes = rows.minors(peer, 0, MOST_RUNS);
+        mostRuns = partBytes / 8;
+        long[] indexes = rows.minors(peer, 0, Integer.MAX_VALUE);
         head = indexes.length == 0 ? 0 : indexes[0];
         tail = head + indexes.length;
     }
 
     /** Whether there is room for the bundle that is being filled, and for one more. */
     boolean hasRoom() {
-        return tail - head + 2 <= MOST_RUNS;
+        return tail - head + 2 <= mostRuns;
     }
 
     List<Run> all() {

@@ -15,7 +15,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,7 +27,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +47,7 @@ public final class Links {
     private final Doubts doubts;
     private final Table<Outbox.Marks> marks;
     private final Table<Bundle> bundles;
- private final Table<HeavyRuns.Run> heavyRuns;
+    private final Table<HeavyRuns.Run> heavyRuns;
     private final Map<Integer, Link> links = new HashMap<>();
     private final List<Link> touched = new ArrayList<>();
     private final Set<Link> backlogged = new LinkedHashSet<>();
@@ -86,7 +84,7 @@ public final class Links {
         doubts = new Doubts(store);
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
- heavyRuns = store.table(Space.HEAVY_RUNS, HeavyRuns.Run::write, HeavyRuns.Run::read);
+        heavyRuns = store.table(Space.HEAVY_RUNS, HeavyRuns.Run::write, HeavyRuns.Run::read);
     }
 
     /** Picks up where the last leader stopped. */
@@ -452,7 +450,14 @@ public final class Links {
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, new HeavyRuns(heavyRuns, peer), doubts, storedMarks(peer));
+            Outbox outbox = new Outbox(
+                    peer,
+                    store,
+                    settings.blobBytes(),
+                    bundles,
+                    new HeavyRuns(heavyRuns, peer, store.partBytes()),
+                    doubts,
+                    storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
         }

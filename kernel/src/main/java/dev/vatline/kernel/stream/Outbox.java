@@ -50,7 +50,7 @@ final class Outbox {
     private final int inlineBytes;
     private final Table<Bundle> bundles;
     private final HeavyRuns heavyRuns;
-private final Doubts doubts;
+    private final Doubts doubts;
     private final List<Envelope> unsealed = new ArrayList<>();
     private long sent;
     private long acknowledged;
@@ -61,14 +61,21 @@ private final Doubts doubts;
     private long passedStamp;
 
     /** @param inlineBytes a bundle of this size or more has its bytes in a blob, so that dropping it does not read them */
-    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, HeavyRuns heavyRuns, Doubts doubts, Marks marks) {
+    Outbox(
+            int peer,
+            Store store,
+            int inlineBytes,
+            Table<Bundle> bundles,
+            HeavyRuns heavyRuns,
+            Doubts doubts,
+            Marks marks) {
         this.peer = peer;
         this.store = store;
         this.inlineBytes = Math.min(inlineBytes, store.partBytes());
         unsent = new SendQueue(store.partBytes() / 2);
         this.bundles = bundles;
         this.heavyRuns = heavyRuns;
-this.doubts = doubts;
+        this.doubts = doubts;
         sealedDoubts = marks.doubts;
         forks = marks.forks;
         passedStamp = marks.passedStamp;
@@ -174,7 +181,7 @@ this.doubts = doubts;
     /** Queues all that is unacknowledged again. */
     void rewind() {
         long cost = backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES;
-unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
+        unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
     }
 
     /** Forgets the bundles that the peer has committed. */
@@ -213,6 +220,8 @@ unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasR
         bundles.add(peer, first, bundle);
         backlogBytes += bundle.sizeBytes();
         unsent.add(queue, bundle);
-if (queue != SendQueue.SHARED) { heavyRuns.add(queue, bundle); }
+        if (queue != SendQueue.SHARED) {
+            heavyRuns.add(queue, bundle);
+        }
     }
 }

@@ -81,8 +81,8 @@ final class SendQueue {
 
     private boolean mustWait;
 
-/** Whether the shared queue has frames of flows that also have their own, for lack of room for more runs. */
-private boolean isMixed;
+    /** Whether the shared queue has frames of flows that also have their own, for lack of room for more runs. */
+    private boolean isMixed;
 
     SendQueue(long quantum) {
         this.quantum = quantum;
@@ -228,7 +228,7 @@ private boolean isMixed;
 
     /** Leaves out a bundle that has been acknowledged, if it was waiting to go again. */
     void skip(long id, Bundle bundle) {
-Queue queue = id == SHARED ? shared : own.get(id);
+        Queue queue = id == SHARED ? shared : own.get(id);
         if (queue != null && startsWith(queue, bundle.firstSequence())) {
             advance(queue, bundle.lastSequence() + 1, bundle.costFrom(queue.runs.element().nextChunk));
             removeIfEmpty(queue);
@@ -251,7 +251,7 @@ Queue queue = id == SHARED ? shared : own.get(id);
         }
         Queue oldest = hasShared() ? shared : named;
         boolean keepsOrder = named.id == MERGED || (isMixed && shared.cost > backlogCost);
-for (Queue queue : keepsOrder ? own.values() : List.of(named)) {
+        for (Queue queue : keepsOrder ? own.values() : List.of(named)) {
             oldest = firstSequence(queue) < firstSequence(oldest) ? queue : oldest;
         }
         return oldest;
@@ -259,8 +259,8 @@ for (Queue queue : keepsOrder ? own.values() : List.of(named)) {
 
     private void removeIfEmpty(Queue queue) {
         if (queue.runs.isEmpty() && own.remove(queue.id) != null && own.isEmpty()) {
-turns = null;
-isMixed = false;
+            turns = null;
+            isMixed = false;
         }
     }
 

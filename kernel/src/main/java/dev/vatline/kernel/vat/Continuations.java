@@ -8,7 +8,6 @@ import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Homes;
-import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.order.Transit;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Continuations {
 
     public final CutWaits cutWaits;
-public final Timers timers;
+    public final Timers timers;
 
     private final Store store;
     private final Vats vats;

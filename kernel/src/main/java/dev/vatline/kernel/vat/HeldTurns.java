@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.store.BlobDraft;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.wire.Act;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,10 +1,9 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.VatMove;
-import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.kernel.stream.Position;
 
 /** A move, as its source stores it. */
@@ -87,7 +86,7 @@ public final class MoveOut {
                 out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
         unpassed.write(out.flag(isRecorded));
-out.names(objects).flag(isSendingHeads);
+        out.names(objects).flag(isSendingHeads);
     }
 
     public static MoveOut read(Decoder in) {

@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.kernel.flow.Grants;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The mail that each vat's last slice left it to do or that has come since, as {@link Grants} count it. This is not stored. */
 final class RunnableMail {
@@ -18,10 +18,12 @@ final class RunnableMail {
         long work;
 
         /** At the start of the present period. */
-        @Nullable Progress recent;
+        @Nullable
+        Progress recent;
 
         /** At the start of the one before. */
-        @Nullable Progress earlier;
+        @Nullable
+        Progress earlier;
     }
 
     private final Map<Long, Count> counts = new HashMap<>();
@@ -50,7 +52,8 @@ final class RunnableMail {
         Progress since = count.earlier == null ? count.recent : count.earlier;
         long readMail = Math.max(0, vat.inbox.head() - since.head);
         work -= count.work;
-        count.work = Grants.workOf(Grants.countedMail(vat.inbox.length() + movingCalls, readMail, nowMillis - since.millis));
+        count.work =
+                Grants.workOf(Grants.countedMail(vat.inbox.length() + movingCalls, readMail, nowMillis - since.millis));
         work += count.work;
     }
 

@@ -5,8 +5,8 @@ import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.store.TimerLines;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.store.TimerLines;
 import dev.vatline.wire.Act;
 import java.util.Objects;
 
@@ -52,10 +52,9 @@ public final class Timers {
     /** Acts on a continuation's own alarm. Its vat's timers may fire up to {@code lastMillis}. */
     public void ring(Alarms.Alarm alarm, long lastMillis) {
         long vat = alarm.vat();
-        boolean mayNotBeNext = lastMillis != ALL || lines.mayHaveDue(vat);
-        Continuation timer = mayNotBeNext || homes.hasMoved(vat) ? continuations.peek(vat, alarm.id()) : null;
-        // Alarms for one instant ring by their ids, and those of two kernels have no order.
-        if (timer != null && (mayNotBeNext || timer.deadlineMillis == alarms.dueMillis())) {
+        boolean isPlain = lastMillis == ALL && !lines.has(vat) && !homes.hasMoved(vat);
+        Continuation timer = isPlain ? null : continuations.peek(vat, alarm.id());
+        if (timer != null && (timer.deadlineMillis > lastMillis || mayFollowAnother(vat, alarm.id(), timer))) {
             lines.add(vat, inLine(alarm.id(), timer));
         } else if (lastMillis != NONE) {
             fire(vat, alarm.id());
@@ -100,6 +99,12 @@ public final class Timers {
             // It may have rung in an earlier kernel, whose time was ahead.
             alarms.cancel(timer.deadlineMillis, id);
         }
+    }
+
+    /** Alarms for one instant ring by their ids, and a moved vat's ids have no order. */
+    private boolean mayFollowAnother(long vat, long id, Continuation timer) {
+        return lines.mayReach(vat, inLine(id, timer))
+                || (homes.hasMoved(vat) && timer.deadlineMillis == alarms.dueMillis());
     }
 
     private void fire(long vat, long id) {

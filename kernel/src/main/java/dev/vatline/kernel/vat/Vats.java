@@ -127,6 +127,11 @@ public final class Vats implements Mailboxes {
     }
 
     @Override
+    public long unreadMail(long id) {
+        return Objects.requireNonNull(vats.peek(id, 0)).inbox.length();
+    }
+
+    @Override
     public long runnableMail() {
         return runnableMail.work();
     }

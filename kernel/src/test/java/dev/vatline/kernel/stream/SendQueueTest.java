@@ -44,7 +44,7 @@ class SendQueueTest {
         int backlog = 200_000;
         flows.addAll(Collections.nCopies(backlog, 0L));
         long cost = backlog * bundle(1).costFrom(0);
-queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), true);
+        queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), true);
         seal(Collections.nCopies(2000, 0L));
         seal(List.of(LIGHT_FLOW));
 

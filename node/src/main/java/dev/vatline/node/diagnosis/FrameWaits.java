@@ -114,6 +114,15 @@ record FrameWaits(Why why, Probe probe, Locator locator, Trail trail) {
                     });
             return;
         }
+        if (obstacle == frame.index() && Names.isHost(frame.target())) {
+            trail.add(
+                    Wait.Kind.INBOX,
+                    kernel,
+                    frame.target(),
+                    ageMillis,
+                    parked + ", until the directory has read its caller's earlier requests");
+            return;
+        }
         if (obstacle == frame.index()) {
             trail.add(
                     Wait.Kind.MOVING,

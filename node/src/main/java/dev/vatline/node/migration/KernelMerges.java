@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Table;
@@ -74,8 +73,7 @@ final class KernelMerges implements Obstacle {
 
     /** An heir went through the alarms and entries that it was given in steps, each of which set an alarm for the next. */
     private static boolean isTidying(StoredGroup heir) {
-        return heir.all(Space.ALARMS)
-                .anyMatch(row -> Names.isSystemVat(WaitingTimers.vatWithBacklog(row)));
+        return heir.all(Space.ALARMS).anyMatch(row -> Names.isSystemVat(WaitingTimers.vatWithBacklog(row)));
     }
 
     private static boolean hasRow(StoredGroup kernel, Space space, int peer) {

@@ -33,9 +33,9 @@ public final class Migrations {
         all.add(Migration.ofRows(Space.OPEN_CALLS, ExplicitCallIds::addToCall));
         all.add(Migration.ofRows(Space.EVENTS, ExplicitCallIds::addToEvent));
         all.add(Migration.deleting(AGENDA_SPANS));
-all.add(Migration.ofRows(Space.ALARMS, WaitingTimers::dropIfBacklog));
-all.add(Migration.ofRows(WaitingTimers.EARLY, WaitingTimers::setEarlyAgain));
-all.add(Migration.ofRows(WaitingTimers.TIED, WaitingTimers::setTiedAgain));
+        all.add(Migration.ofRows(Space.ALARMS, WaitingTimers::dropIfBacklog));
+        all.add(Migration.ofRows(WaitingTimers.EARLY, WaitingTimers::setEarlyAgain));
+        all.add(Migration.ofRows(WaitingTimers.TIED, WaitingTimers::setTiedAgain));
         return all;
     }
 

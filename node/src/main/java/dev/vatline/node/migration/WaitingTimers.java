@@ -1,6 +1,5 @@
 package dev.vatline.node.migration;
 
-import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -30,7 +30,8 @@ final class WaitingTimers {
     static void setEarlyAgain(StoredGroup kernel, Rows.Row row) {
         Key key = Key.of(row.key());
         byte[] stepKey = Key.toBytes(Space.CONTINUATIONS, key.major(), key.minor());
-        Decoder step = kernel.open(new Rows.Row(stepKey, Objects.requireNonNull(kernel.rows().get(stepKey))));
+        Decoder step = kernel.open(
+                new Rows.Row(stepKey, Objects.requireNonNull(kernel.rows().get(stepKey))));
         step.name();
         var _ = Value.read(step);
         step.names();

@@ -1,6 +1,5 @@
 package dev.vatline.node.migration;
 
-import dev.vatline.kernel.store.Alarms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.order.RowHistory;
+import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
@@ -196,11 +196,15 @@ class MigrationsTest {
         long tied = Names.of(1, 200, Names.Kind.RECORD);
         Encoder step = new Encoder().name(OBJECT);
         Value.EMPTY.write(step);
-        step.names(new long[0]).number(5_000 + 1).raw(new byte[6], 0, 6);
+        step.names(new long[0]).number(5_000 + 1).raw(new byte[4], 0, 4);
         rows.put(Key.toBytes(Space.CONTINUATIONS, VAT, early), step.finish());
         rows.put(formerKey(WaitingTimers.EARLY, VAT, early), new byte[] {1});
-        rows.put(Key.toBytes(Space.ALARMS, 0, VAT), new Encoder().number(7).name(VAT).name(VAT).number(early).finish());
-        rows.put(formerKey(WaitingTimers.TIED, 1_000, tied), new Encoder().number(6).name(VAT).name(tied).number(4_000).finish());
+        rows.put(
+                Key.toBytes(Space.ALARMS, 0, VAT),
+                new Encoder().number(7).name(VAT).name(VAT).number(early).finish());
+        rows.put(
+                formerKey(WaitingTimers.TIED, 1_000, tied),
+                new Encoder().number(6).name(VAT).name(tied).number(4_000).finish());
 
         finish(new GroupMigrator(kernel));
 

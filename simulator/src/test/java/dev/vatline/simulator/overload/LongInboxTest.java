@@ -10,9 +10,11 @@ import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A slow vat in kernel 1 has more mail than the budget for grants. Ann, in kernel 2, sends to Bob beside it. */
 class LongInboxTest {
@@ -27,10 +29,14 @@ class LongInboxTest {
         Promise<Void> send(Party to, int calls, int bytes);
 
         void drip(Party to);
+
+        void pour(Party to);
     }
 
     interface PartySteps {
         void dripAgain(Party to);
+
+        void pourAgain(Party to);
     }
 
     static final class Person extends Durable<PartySteps> implements Party, PartySteps {
@@ -54,6 +60,17 @@ class LongInboxTest {
         public void dripAgain(Party to) {
             to.take(new byte[0]);
             after(Duration.ofMillis(50)).dripAgain(to);
+        }
+
+        @Override
+        public void pour(Party to) {
+            pourAgain(to);
+        }
+
+        @Override
+        public void pourAgain(Party to) {
+            send(to, 200, 1_000);
+            after(Duration.ofMillis(10)).pourAgain(to);
         }
     }
 
@@ -79,36 +96,51 @@ class LongInboxTest {
     }
 
     @Test
-    void norDoHerSmallOnesThoughItStillGetsAFewCalls() {
+    void herSmallCallsDoNotWaitThoughItStillGetsAFewCalls() {
         fillInbox();
         stranger.drip(slow);
 
         assertThat(timeToSend(8_000, 1_000)).isLessThan(PROMPTLY);
     }
 
-    /** The budget is about 5,500 calls, and the least grants bring under 1,000 of this size a second. */
-    @Test
-    void aNewFloodForItGetsOneBudgetAndThenOnlyTheLeastGrants() {
-        int calls = 30_000;
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 1", "2, 400"})
+    void herCallsDoNotWaitWhileAFloodKeepsItLong(int kernel, int flooders) {
+        List<Party> all = IntStream.range(0, flooders)
+                .mapToObj(number -> make("flooder " + number, kernel))
+                .toList();
         fillInbox();
-
-        stranger.send(slow, calls, 1_000);
-        world.run(Duration.ofSeconds(2));
-        long left = world.kernel(0).census().unacknowledgedFrames();
-        world.run(Duration.ofSeconds(6));
-
-        assertThat(calls - left).isLessThan(9_000);
-        assertThat(left - world.kernel(0).census().unacknowledgedFrames()).isBetween(1_000L, 6 * 1_000L);
-    }
-
-    @Test
-    @ExpectedToFail("a grant is for a link, and the receiver cannot tell which vats the next frames will be for")
-    void herCallsDoNotWaitWhileAFloodKeepsItLong() {
-        fillInbox();
-        stranger.send(slow, 20_000, 1_000);
+        all.forEach(flooder -> flooder.send(slow, 20_000 / flooders, 1_000));
         world.run(Duration.ofSeconds(1));
 
         assertThat(timeToSend(80, 100_000)).isLessThan(PROMPTLY);
+    }
+
+    /** Frames that stayed on a link would keep every later one from being acknowledged. */
+    @Test
+    void aFloodWaitsInItsInboxAndNotOnHerLink() {
+        int calls = 30_000;
+        make("flooder", 2).send(slow, calls, 1_000);
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(timeToSend(1, 0)).isLessThan(Duration.ofMillis(100));
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(world.kernel(2).census().unacknowledgedFrames()).isLessThan(100);
+        assertThat(world.kernel(1).census().heldFrames()).isBetween(calls - 1_100L, calls - 800L);
+    }
+
+    /** It would send 20,000 calls a second. */
+    @Test
+    void aSourceThatGoesOnFloodingItIsSlowedToItsPace() {
+        stranger.pour(slow);
+        world.run(Duration.ofSeconds(3));
+        long held = world.kernel(1).census().heldFrames();
+
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(held).isLessThan(16_000);
+        assertThat(world.kernel(1).census().heldFrames()).isLessThanOrEqualTo(held);
     }
 
     private void fillInbox() {
