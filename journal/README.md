@@ -22,6 +22,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Backlogs and bystanders](backlogs-and-bystanders.md) | What real nodes showed of that flow control: a collapse, leaking grants, and light flows taken for heavy ones |
+| [A busy vat and its neighbours](busy-neighbours.md) | Why a slow vat's backlog waits in its inbox, and how vats take turns on links, in timers and at the directory |
 | [Working off a backlog](working-off-a-backlog.md) | Seven causes of a collapse under load, and the time that arithmetic allows |
 | [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |
 | [Large values](large-values.md) | Writing them in parts before any row mentions them, and holding the turn that makes one |

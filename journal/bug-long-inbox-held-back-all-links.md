@@ -21,4 +21,4 @@ the receiver knows which vats the frames are for.
 | Give a link back the bytes of frames that went to short inboxes | Not built. A flood that comes through a quick vat or waits at the gate would look harmless. |
 | Grants for each flow | Not built. It needs a new protocol, and stored frames do not say whose they are. |
 
-**Test.** `LongInboxTest`. `herCallsDoNotWaitWhileAFloodKeepsItLong` is expected to fail.
+**Test.** `LongInboxTest`. What stayed open here was [mended later](busy-neighbours.md#where-a-slow-vats-backlog-waits), by a form of the first option.

@@ -1,13 +1,11 @@
 # A move does not settle behind another vat's call that was relayed to a silent kernel
 
-**Open.** Nothing is lost, and no answer is wrong.
-
 **How it showed.** One vat's call was relayed to a kernel that was cut off. Another vat then left the caller's kernel. It ran at its new home, but its move did not settle until the heal. Until then it keeps the references that it lets go, and cannot move again.
 
 Found by: a model that read the code.
 
 **Cause.** A move settles when all that its source had sent by the cut has passed. Frames do not say which vat sent them.
 
-**What a fix needs.** Each vat would have to keep its last position on each link, including those of handles that it has let go. Settling too early breaks the order of calls, so that was not built.
+**Fix.** It waits only for the frames that [its vat's entries name](busy-neighbours.md#moves).
 
-**Test.** `StuckFramesTest.aMoveSettlesIfItsVatHadNoPartInThatCall` is expected to fail.
+**Test.** `StuckFramesTest.aMoveSettles*`.

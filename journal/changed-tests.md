@@ -583,6 +583,14 @@ The tests that rebooted a machine in place of a restart, while [notes in memory]
 Two thirds of `GateStorm`'s seeds, and of `Storm`'s, keep a reserve.
 `Storm` demanded that a node can restart six seconds after another's death, though its network repeats packets for two. No replica can tell those from life, so seed 500827 waited at 4f34d690. The six seconds now start at the dead member's last packet, with which that seed passes there. `GateShortcutsTest` has the case.
 
+## A busy vat's neighbours
+
+| Change | Why |
+|---|---|
+| `LongInboxTest.aNewFloodForItGetsOneBudgetAndThenOnlyTheLeastGrants` was replaced | It demanded that a slow vat's flood stays with its sender, which is [no longer so, on purpose](busy-neighbours.md#where-a-slow-vats-backlog-waits). Two tests now demand that it waits in the inbox, and that its source is slowed. `BacklogTest` and `BusyClusterTest` still demand that a slow kernel's backlog stays with its senders. |
+| `TiedAlarmsTest` went with its table | `TimerLinesTest` checks the same order on whole kernels, with moves and crashes. |
+| `SendQueueTest.aLongBacklog*` says whose its backlog is | That is now stored. Its assertions are the same. |
+
 ## A second reading
 
 A model that made none of them read the changes from "The cluster's version" to "Restarts that no longer wait". It did not run the old forms.

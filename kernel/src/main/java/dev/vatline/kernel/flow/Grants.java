@@ -50,7 +50,7 @@ public final class Grants {
     private static final long FURTHER_MAIL_PER_WORK = 3;
 
     /** Only the mail that a vat will read within this time counts, beside what counts fully. */
-    private static final long SOON_MILLIS = Long.getLong("soon", 250);
+    private static final long SOON_MILLIS = 250;
 
     /** A link misses a turn for every so many frames by which its queue at the gate exceeds the shortest, up to a limit. */
     private static final int PARKED_PER_MISSED_TURN = 128;

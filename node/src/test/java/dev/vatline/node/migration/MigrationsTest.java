@@ -196,7 +196,7 @@ class MigrationsTest {
         long tied = Names.of(1, 200, Names.Kind.RECORD);
         Encoder step = new Encoder().name(OBJECT);
         Value.EMPTY.write(step);
-        step.names(new long[0]).number(5_000 + 1).raw(new byte[4], 0, 4);
+        step.names(new long[0]).number(5_000 + 1).raw(new byte[5], 0, 5);
         rows.put(Key.toBytes(Space.CONTINUATIONS, VAT, early), step.finish());
         rows.put(formerKey(WaitingTimers.EARLY, VAT, early), new byte[] {1});
         rows.put(
