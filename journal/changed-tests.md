@@ -588,6 +588,7 @@ Two thirds of `GateStorm`'s seeds, and of `Storm`'s, keep a reserve.
 | Change | Why |
 |---|---|
 | `LongInboxTest.aNewFloodForItGetsOneBudgetAndThenOnlyTheLeastGrants` was replaced | It demanded that a slow vat's flood stays with its sender, which is [no longer so, on purpose](busy-neighbours.md#where-a-slow-vats-backlog-waits). Two tests now demand that it waits in the inbox, and that its source is slowed. `BacklogTest` and `BusyClusterTest` still demand that a slow kernel's backlog stays with its senders. |
+| `EvacuationTest` waits until both relays have sent the call, and not for 100 ms | Its earlier moves now come to rest 300 ms sooner, so the call first has to dial the restarted node. Its assertions are the same. |
 | `TiedAlarmsTest` went with its table | `TimerLinesTest` checks the same order on whole kernels, with moves and crashes. |
 | `SendQueueTest.aLongBacklog*` says whose its backlog is | That is now stored. Its assertions are the same. |
 

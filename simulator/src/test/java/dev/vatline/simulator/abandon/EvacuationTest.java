@@ -60,7 +60,7 @@ class EvacuationTest {
         site.freeze("east", "south");
         Set<Integer> relays = kernelsThatSendOutOfTheWest("open");
         Promise<List<String>> open = ann.writeKept("open");
-        world.run(Duration.ofMillis(100));
+        world.runUntil(() -> relays.size() == 2);
         assertThat(relays).containsExactlyInAnyOrder(3, 0);
         moveOutAndDestroyTheSouth(name, refuge);
         world.run(Duration.ofMillis(pauseMillis));
