@@ -17,9 +17,6 @@ import java.util.Map;
  * counts here, which are not stored.
  */
 public final class HostCallers {
-    /** A caller first waits after as many requests as it may send in this many turns. */
-    private static final int FREE_TURNS = 16;
-
     private static final int MOST_CALLERS = 4096;
 
     /** What a caller may have under way among the hosts: about 800 requests. Each kilobyte more delays its turn by a millisecond. */
@@ -47,7 +44,7 @@ public final class HostCallers {
     private final long host;
     private final Map<Long, Caller> byFlow = new HashMap<>();
 
-    /** 16, and fewer in tests with small parts. */
+    /** 16, and fewer in tests with small parts. A caller first waits after the square of this. */
     private final int requestsInTurn;
 
     HostCallers(Store store, Agenda agenda, Alarms alarms, Mailboxes mailboxes) {
@@ -87,7 +84,7 @@ public final class HostCallers {
         if (mailboxes.unreadMail(host) <= requestsInTurn / 2 && caller.delayMillis() == 0) {
             caller.requests = 0;
         }
-        boolean waits = caller.requests > (long) FREE_TURNS * requestsInTurn;
+        boolean waits = caller.requests > (long) requestsInTurn * requestsInTurn;
         if (waits) {
             mailboxes.post(host, new Mail.NextRequest(agenda.flow(), position));
         }
