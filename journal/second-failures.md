@@ -91,6 +91,7 @@ The table's last two rows show that a hole as deep as those could escape that ma
 - A life was first announced only at each new term or change of members. Two of 1,000 runs of `SecondFailureStorm` lost that packet in a cut, and a later restart waited. It is now repeated every ten seconds.
 - An override took one missing voter of two for harmless, though it may have gone on with the reserve. Reading found that, and `GateShortcutsTest` showed two leaders. An absent reserve now counts as a missing voter, unless the keepers cancel it.
 - Cancellations passed every storm of the log, and never reached real keepers, since the messages' codec refuses negative numbers. The tests of a lost permit passed for that reason alone. Taking the rule out, and seeing them still pass, showed it.
+- One value meant both that a kernel should keep no reserve, and that the keepers would decide nothing about it. So a voter that restarted just as its reserve was dropped never asked them, and waited. The random runs of whole clusters found that.
 
 ## What was run
 

@@ -102,7 +102,10 @@ final class Steering {
         } else if (absentee.isPresent()) {
             int member = absentee.get().member();
             long register = desired.register();
-            change(register > 0 ? () -> leader.demote(member, register) : () -> leader.remove(member));
+            change(
+                    desired.mayKeepReserve() && register != 0
+                            ? () -> leader.demote(member, register)
+                            : () -> leader.remove(member));
         } else if (hasSpentReserve(members)) {
             change(leader::dropReserve);
         } else if (isMapCurrent()) {
@@ -179,7 +182,7 @@ final class Steering {
     /** Such a reserve is of no more use, and a restart might have to wait for it. */
     private boolean hasSpentReserve(Members members) {
         return members.reserve() != null
-                && desired.isSpent(members.reserve())
+                && (desired.isSpent(members.reserve()) || !desired.mayKeepReserve())
                 && followers(members.voters()).allMatch(Steering::isKeepingUp);
     }
 

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
 public final class DesiredMembers {
-    /** In place of a list of permits, while the keepers could give none. */
-    public static final long NO_REGISTER = -1;
-
     private List<Integer> members = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
@@ -27,6 +24,7 @@ public final class DesiredMembers {
     private boolean hasBegun;
     private boolean majorityMayFound;
     private boolean mayCommitInOneRegion;
+    private boolean mayKeepReserve;
     private long register;
     private @Nullable Permit permit;
     private @Nullable Reserve unwanted;
@@ -155,11 +153,20 @@ public final class DesiredMembers {
         majorityMayFound = may;
     }
 
+    public boolean mayKeepReserve() {
+        return mayKeepReserve;
+    }
+
+    /** States whether an absent voter should be the {@link Reserve}. That is of use only while the keepers could give a permit. */
+    public void setMayKeepReserve(boolean may) {
+        mayKeepReserve = may;
+    }
+
     public long register() {
         return register;
     }
 
-    /** Names the keepers' list of permits, so that an absent voter can become the {@link Reserve}. Zero means that it is not known yet. */
+    /** Names the keepers' list of permits. Zero means that it is not known yet. */
     public void setRegister(long id) {
         register = id;
     }

@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.log.Replica;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Permit;
-import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
@@ -41,6 +40,7 @@ public final class KernelPasts {
     private List<Progress> echoes = List.of();
     private volatile BitSet begun;
     private volatile boolean isHeard;
+    private volatile boolean areKeepersSilent;
     private volatile long register;
     private volatile int mapTerm;
 
@@ -69,10 +69,14 @@ public final class KernelPasts {
     }
 
     /** The keepers are silent, so kernels drop their reserves, and can restart without them. Returns whether that is news. */
-    boolean forgetRegister() {
-        boolean isNews = register != DesiredMembers.NO_REGISTER;
-        register = DesiredMembers.NO_REGISTER;
+    boolean noteSilence() {
+        boolean isNews = !areKeepersSilent;
+        areKeepersSilent = true;
         return isNews;
+    }
+
+    public boolean areKeepersSilent() {
+        return areKeepersSilent;
     }
 
     public @Nullable Permit permit(int kernel) {
@@ -153,7 +157,8 @@ public final class KernelPasts {
                 .filter(each -> each.kind() == Progress.Kind.ECHOED)
                 .toList();
         learnMapTerm((int) answer.term());
-        boolean hasMore = learn(answer.begun()) || register != answer.register();
+        boolean hasMore = learn(answer.begun()) || register != answer.register() || areKeepersSilent;
+        areKeepersSilent = false;
         register = answer.register();
         for (PeerMessage.KernelPermit each : answer.permits()) {
             hasMore |= !each.permit().equals(permits.put(each.kernel(), each.permit()));

@@ -356,7 +356,7 @@ public final class MapSync implements MapLeader.Outlet {
                     listener.charterChanged();
                 }
             }
-            if (unansweredCheckIns++ >= CheckIns.MISSED_CHECK_INS && pasts.forgetRegister()) {
+            if (unansweredCheckIns++ >= CheckIns.MISSED_CHECK_INS && pasts.noteSilence()) {
                 listener.charterChanged();
             }
             measureAndCheckIn();

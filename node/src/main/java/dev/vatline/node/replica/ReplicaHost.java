@@ -12,7 +12,6 @@ import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.raft.Fitness;
 import dev.vatline.log.raft.Permit;
-import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -177,9 +176,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         replica.wishes().setRegions(regions);
         replica.wishes().setLeaving(seat.leaving());
         replica.wishes().setRemoved(removed);
-        // A reserve is of use only if the keepers can outlive two of the members.
-        boolean keepsReserve = keepers.replicas().size() > 1 && !seat.replicas().containsAll(keepers.replicas());
-        replica.wishes().setRegister(keepsReserve ? leaders.pasts().register() : DesiredMembers.NO_REGISTER);
+        boolean canKeepersOutliveTwo =
+                keepers.replicas().size() > 1 && !seat.replicas().containsAll(keepers.replicas());
+        replica.wishes()
+                .setMayKeepReserve(canKeepersOutliveTwo && !leaders.pasts().areKeepersSilent());
+        replica.wishes().setRegister(leaders.pasts().register());
         replica.wishes().setPermit(leaders.pasts().permit(group));
         replica.wishes().setPreferredLeader(seat.replicas().getFirst());
         isMapRecent = mayFound;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import dev.vatline.oracle.Ablation;
 import dev.vatline.simulator.machine.SimulatedDisk;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
@@ -150,6 +151,22 @@ final class GateShortcutsTest {
         group.machine(1).start();
 
         assertThat(group.commit(3)).isLessThan(5000);
+    }
+
+    @Test
+    void aVoterThatRestartsJustAsTheReserveIsDroppedGoesOn() {
+        Group group = withOneInReserve();
+        Machine leader = group.leader();
+        Machine follower = group.machine(1 - leader.id);
+        group.blocked.add(List.of(follower.id, leader.id));
+        group.keepsReserve = false;
+        leader.readMap();
+        group.run(300);
+        leader.losePower();
+        group.blocked.clear();
+        leader.start();
+
+        assertThat(group.commit(3)).isLessThan(10_000);
     }
 
     @Test

@@ -81,6 +81,7 @@ final class Machine implements Replica.Listener, Replica.Transport {
     void readMap() {
         replica.wishes().setMembers(seat == null ? group.wanted : seat.wanted());
         replica.wishes().setRegions(group.regions);
+        replica.wishes().setMayKeepReserve(group.keepsReserve);
         group.permits.tell(this);
         replica.wishes().setMapVersion(seat == null ? group.mapVersion : seat.version());
         if (seat != null) {

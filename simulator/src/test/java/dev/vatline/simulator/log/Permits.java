@@ -12,6 +12,7 @@ final class Permits {
     private final Group group;
     private long register = 1;
     private Permit latest;
+    private boolean isInUse;
 
     Permits(Group group) {
         this.group = group;
@@ -29,7 +30,8 @@ final class Permits {
     }
 
     void tell(Machine machine) {
-        if (group.keepsReserve && machine.isUp()) {
+        isInUse |= group.keepsReserve;
+        if (isInUse && machine.isUp()) {
             DesiredMembers wishes = machine.replica.wishes();
             long toldRegister = register;
             Permit told = latest;

@@ -91,6 +91,7 @@ final class SecondFailureStorm {
                 case 1, 2 -> stop(members.get(1), random.nextBoolean());
                 case 3 -> members.forEach(keepers::kill);
                 case 4, 5 -> group.blocked.clear();
+                case 6 -> setKeepsReserve(!group.keepsReserve);
                 default -> {}
             }
             if (random.nextInt(turn == harmAt ? 2 : 10) == 0) {
@@ -161,7 +162,13 @@ final class SecondFailureStorm {
         return members;
     }
 
+    private void setKeepsReserve(boolean keeps) {
+        group.keepsReserve = keeps;
+        group.machines.stream().filter(Machine::isUp).forEach(Machine::readMap);
+    }
+
     private void heal() {
+        setKeepsReserve(true);
         group.blocked.clear();
         group.machines.forEach(keepers::start);
         group.await("the end of all moves", () -> keepers.isSettled() && group.isHealthy());
