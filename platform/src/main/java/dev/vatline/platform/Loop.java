@@ -43,6 +43,14 @@ public interface Loop {
      */
     default void doze(long nanos, long napNanos) {}
 
+    /**
+     * A clock that runs while this loop has something to do, and so also while it waits for a core. It stands still if
+     * that is not measured.
+     */
+    default long busyNanos() {
+        return 0;
+    }
+
     /** Says that the caller is about to change this loop's state. The simulator fails a run in which another loop does. */
     default void requireOwner() {}
 

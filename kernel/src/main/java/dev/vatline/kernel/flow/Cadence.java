@@ -6,6 +6,9 @@ import java.util.List;
 /**
  * Says how far apart a kernel's batches should be when its packets have far to go. The more turns it runs, the more of
  * them can share a commit and a packet. The wait is kept to a small part of the round trip that their senders face anyway.
+ *
+ * <p>Commits and their packets can take half of a loop's time, and on a loop with no slack every hop waits far longer than
+ * for any batch. So batches move further apart until the loop has slack again.
  */
 final class Cadence {
     /** The rate and the round trip are averaged over about this long. */
@@ -24,6 +27,14 @@ final class Cadence {
 
     /** A client counts as near. Callers that are near and wait for each answer would lose far more than a longer batch saves. */
     private static final int ROUND_TRIP_PARTS = 8;
+
+    /** A batch lasts this many times as long as its loop was busy. With the seal, that leaves the loop about a third idle. */
+    private static final double SLACK = Double.parseDouble(System.getProperty("trial.slack", "1.75"));
+
+    /** What a loop with no slack can stretch a batch to, in time and as a part of the round trip. */
+    private static final long LONGEST_STRETCH_NANOS = 20_000_000;
+
+    private static final int STRETCHED_PARTS = 3;
 
     private long sealedNanos;
     private double turns;
@@ -55,9 +66,20 @@ final class Cadence {
     /** The least time from one seal to the next. There is no wait in which no further turn is expected. */
     long nanos() {
         double turnsPerNano = turns / MEMORY_NANOS;
-        double affordableNanos = affordableNanos(roundTripsNanos / Math.max(1, packets));
+        double affordableNanos = affordableNanos(meanRoundTripNanos());
         double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
         return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) nanos;
+    }
+
+    /** As {@link #nanos()}, for a batch during which the loop has been busy for this long. */
+    long stretchedNanos(long busyNanos) {
+        long leastNanos = nanos();
+        double mostNanos = Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
+        return leastNanos == 0 ? 0 : Math.max(leastNanos, (long) Math.min(SLACK * (double) busyNanos, mostNanos));
+    }
+
+    private double meanRoundTripNanos() {
+        return roundTripsNanos / Math.max(1, packets);
     }
 
     private boolean isQuiet() {

@@ -2,6 +2,7 @@ package dev.vatline.kernel.flow;
 
 import dev.vatline.kernel.Output;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
@@ -31,16 +32,24 @@ public final class Gathering {
     private static final int BEHIND_PARTS = 5;
 
     private final Cadence cadence = new Cadence();
+    private final LongSupplier loopBusyNanos;
     private long sealedNanos;
+    private long loopBusyAtSealNanos;
     private long interruptedNanos;
     private long busyNanos;
     private int committing;
     private boolean isPopular;
 
+    /** @param loopBusyNanos a clock that runs while the kernel's loop has something to do */
+    public Gathering(LongSupplier loopBusyNanos) {
+        this.loopBusyNanos = loopBusyNanos;
+    }
+
     public void sealed(long nowNanos, long turns, List<Output> outputs) {
         int packets = outputs.size();
         cadence.sealed(nowNanos, turns, outputs);
         sealedNanos = nowNanos;
+        loopBusyAtSealNanos = loopBusyNanos.getAsLong();
         interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
         isPopular = packets >= POPULAR_PACKETS;
@@ -52,9 +61,9 @@ public final class Gathering {
         interruptedNanos += nanos;
     }
 
-    /** The next batch is not due for at least this long after the last. */
-    public long cadenceNanos() {
-        return cadence.nanos();
+    /** The next batch is not due for at least this long, whoever comes to wait for it. */
+    public long leastRemainingNanos(long nowNanos) {
+        return cadence.stretchedNanos(loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - (nowNanos - sealedNanos);
     }
 
     public void committed() {
@@ -72,8 +81,13 @@ public final class Gathering {
      * @param roundTripMillis to the nearest of those who wait for the batch
      */
     public long remainingNanos(long nowNanos, boolean isBehind, long roundTripMillis) {
-        long behindNanos = isBehind ? Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS) : 0;
-        return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos(roundTripMillis)) - (nowNanos - sealedNanos);
+        long nanos = Math.max(Math.max(isBehind ? behindNanos() : 0, usualNanos()), cadence.nanos(roundTripMillis));
+        return Math.max(nanos - (nowNanos - sealedNanos), leastRemainingNanos(nowNanos));
+    }
+
+    /** Work that is left at a seal becomes rows, and then waits for a whole batch more. */
+    private long behindNanos() {
+        return Math.max(Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS), cadence.stretchedNanos(Long.MAX_VALUE));
     }
 
     private long usualNanos() {

@@ -94,7 +94,7 @@ public final class KernelDriver {
 
     private final LoopPressure pressure;
 
-    private final Gathering gathering = new Gathering();
+    private final Gathering gathering;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
 
     /** Clients whose packets wait in their sockets, and whether the last one was large. */
@@ -128,6 +128,7 @@ public final class KernelDriver {
         this.leadership = leadership;
         this.loop = loop;
         clock = new KernelClock(time, loop, this::queueStep);
+        gathering = new Gathering(loop::busyNanos);
         this.outlet = outlet;
         this.recorder = recorder;
         pressure = new LoopPressure(loop, leadership, kernel, clients, clock);
@@ -342,6 +343,7 @@ public final class KernelDriver {
             if (!isWaitingForLog) {
                 seal();
             } else if (!hasMoreWork) {
+                doze();
                 wakeWithin(gatherNanos);
             }
         }
@@ -378,7 +380,7 @@ public final class KernelDriver {
         unsealedBytes = 0;
 
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs);
-        loop.doze(gathering.cadenceNanos(), NAP_NANOS);
+        doze();
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {
@@ -391,6 +393,10 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
+    }
+
+    private void doze() {
+        loop.doze(gathering.leastRemainingNanos(loop.steadyNanos()), NAP_NANOS);
     }
 
     /** Passes on what need not wait here for a commit that crosses regions, and returns the rest. */

@@ -108,6 +108,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         rounds.doze(nanos, napNanos);
     }
 
+    @Override
+    public long busyNanos() {
+        return steadyNanos() - rounds.idleNanos();
+    }
+
     /** As {@link Rounds#wakeFor}. */
     Runnable wakeFor(Channel channel) {
         return rounds.wakeFor(channel);

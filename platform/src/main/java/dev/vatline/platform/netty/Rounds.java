@@ -14,10 +14,18 @@ final class Rounds extends SingleThreadIoEventLoop {
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
     private long napNanos;
+    private long idleNanos;
     private long dozeEndNanos = ticker().nanoTime();
 
     Rounds(ThreadFactory threads) {
         super(null, threads, Sockets.poller());
+        // Below 100, Netty reports the time that it spends on sockets. The ratio itself is not used.
+        setIoRatio(50);
+    }
+
+    /** How long it has waited for something to do, before this round. */
+    long idleNanos() {
+        return idleNanos;
     }
 
     void doze(long nanos, long napNanos) {
@@ -37,7 +45,14 @@ final class Rounds extends SingleThreadIoEventLoop {
         if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
             urgent().await(nowNanos + nanos);
         }
-        return super.runIo();
+        int handled = super.runIo();
+        idleNanos += ticker().nanoTime() - nowNanos;
+        return handled;
+    }
+
+    @Override
+    protected void reportActiveIoTime(long nanos) {
+        idleNanos -= nanos;
     }
 
     @Override

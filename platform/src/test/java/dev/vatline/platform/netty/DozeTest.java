@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.vatline.platform.Connection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class DozeTest extends TwoNodes {
@@ -29,6 +31,22 @@ class DozeTest extends TwoNodes {
         assertThat(numberOf(urgentEnd.inbox().next())).isEqualTo(3);
         doze(0);
         assertThat(numberOf(ordinaryInbox.next())).isEqualTo(2);
+    }
+
+    @Test
+    void aLoopIsBusyWhileItRunsATaskAndNotWhileItWaits() throws Exception {
+        record Clocks(long steadyNanos, long busyNanos) {}
+        Supplier<Clocks> read = () -> new Clocks(bobLoop.steadyNanos(), bobLoop.busyNanos());
+        long nanos = TimeUnit.MILLISECONDS.toNanos(200);
+        Clocks before = CompletableFuture.supplyAsync(read, bobLoop::execute).get();
+        CompletableFuture.runAsync(() -> {
+            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < nanos; ) {
+                LockSupport.parkNanos(nanos / 10);
+            }
+        }, bobLoop::execute).get();
+        Thread.sleep(500);
+        Clocks after = CompletableFuture.supplyAsync(read, bobLoop::execute).get();
+        assertThat(after.busyNanos - before.busyNanos).isBetween(nanos, after.steadyNanos - before.steadyNanos - nanos / 100);
     }
 
     private void doze(long nanos) throws Exception {

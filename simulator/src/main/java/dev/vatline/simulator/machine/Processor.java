@@ -16,6 +16,12 @@ public final class Processor implements Cpu {
     /** One thread. */
     public final class Worker {
         private long busyUntilNanos;
+        private long busyNanos;
+
+        /** How long all its work has taken, by {@link #freeNanos}. */
+        long busyNanos() {
+            return busyNanos;
+        }
 
         /** When it will have done all that it has been given. */
         public long freeNanos() {
@@ -34,7 +40,9 @@ public final class Processor implements Cpu {
                     busy += other.isBusy() && !other.equals(this) ? 1 : 0;
                 }
                 spentNanos += nanos;
-                busyUntilNanos = freeNanos() + (long) (nanos * Math.max(1, busy / costs.cores()) / share);
+                long takenNanos = (long) (nanos * Math.max(1, busy / costs.cores()) / share);
+                busyNanos += takenNanos;
+                busyUntilNanos = freeNanos() + takenNanos;
             }
             return freeNanos();
         }

@@ -222,6 +222,11 @@ public final class SimulatedProcess {
         }
 
         @Override
+        public long busyNanos() {
+            return thread.busyNanos();
+        }
+
+        @Override
         public long elapsedMillis() {
             return steadyMillis() + skippedMillis;
         }
