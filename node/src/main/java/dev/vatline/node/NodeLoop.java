@@ -260,10 +260,15 @@ final class NodeLoop implements PeerRouter.Listener {
                 };
         if (handedBytes.get() < MAX_HANDED_BYTES) {
             handedBytes.addAndGet(bytes);
-            loop.execute(() -> {
+            Runnable take = () -> {
                 handedBytes.addAndGet(-bytes);
                 take(sender, message);
-            });
+            };
+            if (message instanceof LinkPacket) {
+                loop.executeAfterNap(take);
+            } else {
+                loop.execute(take);
+            }
         }
     }
 

@@ -75,7 +75,7 @@ final class Cadence {
     long stretchedNanos(long busyNanos) {
         long leastNanos = nanos();
         double mostNanos = Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
-        return leastNanos == 0 ? 0 : Math.max(leastNanos, (long) Math.min(SLACK * (double) busyNanos, mostNanos));
+        return leastNanos == 0 ? 0 : Math.max(leastNanos, (long) Math.min(dev.vatline.base.Trial.values[0] * (double) busyNanos, mostNanos));
     }
 
     private double meanRoundTripNanos() {

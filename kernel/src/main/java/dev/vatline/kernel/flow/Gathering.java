@@ -35,6 +35,7 @@ public final class Gathering {
     private final LongSupplier loopBusyNanos;
     private long sealedNanos;
     private long loopBusyAtSealNanos;
+    private long usualLoopNanos;
     private long interruptedNanos;
     private long busyNanos;
     private int committing;
@@ -49,6 +50,7 @@ public final class Gathering {
         int packets = outputs.size();
         cadence.sealed(nowNanos, turns, outputs);
         sealedNanos = nowNanos;
+        usualLoopNanos += (Math.min(20_000_000, loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - usualLoopNanos) / 8;
         loopBusyAtSealNanos = loopBusyNanos.getAsLong();
         interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
@@ -63,7 +65,7 @@ public final class Gathering {
 
     /** The next batch is not due for at least this long, whoever comes to wait for it. */
     public long leastRemainingNanos(long nowNanos) {
-        return cadence.stretchedNanos(loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - (nowNanos - sealedNanos);
+        return cadence.stretchedNanos(dev.vatline.base.Trial.values[4] > 0 ? usualLoopNanos : loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - (nowNanos - sealedNanos);
     }
 
     public void committed() {

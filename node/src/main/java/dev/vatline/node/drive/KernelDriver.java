@@ -396,7 +396,7 @@ public final class KernelDriver {
     }
 
     private void doze() {
-        loop.doze(gathering.leastRemainingNanos(loop.steadyNanos()), NAP_NANOS);
+        loop.doze(gathering.leastRemainingNanos(loop.steadyNanos()), (long) (1e6 * dev.vatline.base.Trial.values[1]));
     }
 
     /** Passes on what need not wait here for a commit that crosses regions, and returns the rest. */

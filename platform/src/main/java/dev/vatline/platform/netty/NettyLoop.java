@@ -64,6 +64,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void executeAfterNap(Runnable task) {
+        execute(dev.vatline.base.Trial.values[3] > 0 ? (Rounds.Patient) task::run : task);
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
         if (rounds.isShuttingDown()) {
             return () -> {};
@@ -97,7 +102,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private void runBlocking(Runnable work, Consumer<@Nullable RuntimeException> then) {
         try {
             work.run();
-            execute(() -> then.accept(null));
+            execute(() -> { then.accept(null); if (dev.vatline.base.Trial.values[2] > 0) { rounds.write(); } });
         } catch (RuntimeException failure) {
             execute(() -> then.accept(failure));
         }

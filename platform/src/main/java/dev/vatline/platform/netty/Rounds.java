@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread of a {@link NettyLoop}. */
 final class Rounds extends SingleThreadIoEventLoop {
+    /** A task that ends no nap. */
+    interface Patient extends Runnable {}
+
     final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
     private final AtomicInteger addingThreads = new AtomicInteger();
@@ -61,7 +64,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         try {
             super.addTask(task);
             UrgentSockets dozing = urgent;
-            if (dozing != null) {
+            if (dozing != null && !(task instanceof Patient)) {
                 dozing.wake();
             }
         } finally {
@@ -115,7 +118,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         return made;
     }
 
-    private void write() {
+    void write() {
         for (int left = writes.size(); left > 0; left--) {
             NettyLoop.runReporting(writes.remove());
         }
