@@ -260,15 +260,10 @@ final class NodeLoop implements PeerRouter.Listener {
                 };
         if (handedBytes.get() < MAX_HANDED_BYTES) {
             handedBytes.addAndGet(bytes);
-            Runnable take = () -> {
+            loop.execute(() -> {
                 handedBytes.addAndGet(-bytes);
                 take(sender, message);
-            };
-            if (message instanceof LinkPacket) {
-                loop.executeAfterNap(take);
-            } else {
-                loop.execute(take);
-            }
+            });
         }
     }
 

@@ -16,11 +16,6 @@ public interface Loop {
     /** Runs a task later, after those already waiting. */
     void execute(Runnable task);
 
-    /** As {@link #execute}, for a task that can wait like a packet while the loop {@linkplain #doze dozes}. */
-    default void executeAfterNap(Runnable task) {
-        execute(task);
-    }
-
     Timer schedule(long delayNanos, Runnable task);
 
     /**

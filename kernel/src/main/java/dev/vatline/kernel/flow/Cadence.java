@@ -28,8 +28,11 @@ final class Cadence {
     /** A client counts as near. Callers that are near and wait for each answer would lose far more than a longer batch saves. */
     private static final int ROUND_TRIP_PARTS = 8;
 
-    /** A batch lasts this many times as long as its loop was busy. With the seal, that leaves the loop about a third idle. */
-    private static final double SLACK = Double.parseDouble(System.getProperty("trial.slack", "1.75"));
+    /** A smaller share saves processor time, but lengthens every hop. See journal/stretched-batches.md. */
+    private static final double MOST_BUSY_SHARE = 0.7;
+
+    /** The loop's time is averaged over about this many batches, so that one burst delays no seal. */
+    private static final int REMEMBERED_BATCHES = 8;
 
     /** What a loop with no slack can stretch a batch to, in time and as a part of the round trip. */
     private static final long LONGEST_STRETCH_NANOS = 20_000_000;
@@ -41,8 +44,11 @@ final class Cadence {
     private double turnsOfSecond;
     private double packets;
     private double roundTripsNanos;
+    private long usualBusyNanos;
 
-    void sealed(long nowNanos, long batchTurns, List<Output> outputs) {
+    /** @param busyNanos how long the kernel's loop has been busy since the last seal */
+    void sealed(long nowNanos, long busyNanos, long batchTurns, List<Output> outputs) {
+        usualBusyNanos += (Math.clamp(busyNanos, 0, LONGEST_STRETCH_NANOS) - usualBusyNanos) / REMEMBERED_BATCHES;
         double gapNanos = (double) Math.abs(nowNanos - sealedNanos);
         turnsOfSecond = turnsOfSecond * Math.max(0, 1 - gapNanos / SECOND_NANOS) + (double) batchTurns;
         double kept = MEMORY_NANOS / (MEMORY_NANOS + gapNanos);
@@ -68,14 +74,17 @@ final class Cadence {
         double turnsPerNano = turns / MEMORY_NANOS;
         double affordableNanos = affordableNanos(meanRoundTripNanos());
         double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
-        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) nanos;
+        double stretchedNanos = Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostStretchedNanos());
+        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) Math.max(nanos, stretchedNanos);
     }
 
-    /** As {@link #nanos()}, for a batch during which the loop has been busy for this long. */
-    long stretchedNanos(long busyNanos) {
-        long leastNanos = nanos();
-        double mostNanos = Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
-        return leastNanos == 0 ? 0 : Math.max(leastNanos, (long) Math.min(dev.vatline.base.Trial.values[0] * (double) busyNanos, mostNanos));
+    /** As {@link #nanos()}, for a kernel that is behind. Work that is left at a seal becomes rows, which puts it further behind. */
+    long longestNanos() {
+        return nanos() == 0 ? 0 : (long) mostStretchedNanos();
+    }
+
+    private double mostStretchedNanos() {
+        return Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
     }
 
     private double meanRoundTripNanos() {

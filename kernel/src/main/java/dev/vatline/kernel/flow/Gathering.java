@@ -2,7 +2,6 @@ package dev.vatline.kernel.flow;
 
 import dev.vatline.kernel.Output;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
@@ -32,26 +31,19 @@ public final class Gathering {
     private static final int BEHIND_PARTS = 5;
 
     private final Cadence cadence = new Cadence();
-    private final LongSupplier loopBusyNanos;
     private long sealedNanos;
-    private long loopBusyAtSealNanos;
-    private long usualLoopNanos;
+    private long sealedLoopNanos;
     private long interruptedNanos;
     private long busyNanos;
     private int committing;
     private boolean isPopular;
 
-    /** @param loopBusyNanos a clock that runs while the kernel's loop has something to do */
-    public Gathering(LongSupplier loopBusyNanos) {
-        this.loopBusyNanos = loopBusyNanos;
-    }
-
-    public void sealed(long nowNanos, long turns, List<Output> outputs) {
+    /** @param loopNanos a clock that runs while the kernel's loop is busy */
+    public void sealed(long nowNanos, long loopNanos, long turns, List<Output> outputs) {
         int packets = outputs.size();
-        cadence.sealed(nowNanos, turns, outputs);
+        cadence.sealed(nowNanos, loopNanos - sealedLoopNanos, turns, outputs);
+        sealedLoopNanos = loopNanos;
         sealedNanos = nowNanos;
-        usualLoopNanos += (Math.min(20_000_000, loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - usualLoopNanos) / 8;
-        loopBusyAtSealNanos = loopBusyNanos.getAsLong();
         interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
         isPopular = packets >= POPULAR_PACKETS;
@@ -63,9 +55,9 @@ public final class Gathering {
         interruptedNanos += nanos;
     }
 
-    /** The next batch is not due for at least this long, whoever comes to wait for it. */
-    public long leastRemainingNanos(long nowNanos) {
-        return cadence.stretchedNanos(dev.vatline.base.Trial.values[4] > 0 ? usualLoopNanos : loopBusyNanos.getAsLong() - loopBusyAtSealNanos) - (nowNanos - sealedNanos);
+    /** The next batch is not due for at least this long after the last. */
+    public long cadenceNanos() {
+        return cadence.nanos();
     }
 
     public void committed() {
@@ -83,13 +75,12 @@ public final class Gathering {
      * @param roundTripMillis to the nearest of those who wait for the batch
      */
     public long remainingNanos(long nowNanos, boolean isBehind, long roundTripMillis) {
-        long nanos = Math.max(Math.max(isBehind ? behindNanos() : 0, usualNanos()), cadence.nanos(roundTripMillis));
-        return Math.max(nanos - (nowNanos - sealedNanos), leastRemainingNanos(nowNanos));
+        long behindNanos = isBehind ? behindNanos() : 0;
+        return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos(roundTripMillis)) - (nowNanos - sealedNanos);
     }
 
-    /** Work that is left at a seal becomes rows, and then waits for a whole batch more. */
     private long behindNanos() {
-        return Math.max(Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS), cadence.stretchedNanos(Long.MAX_VALUE));
+        return Math.max(Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS), cadence.longestNanos());
     }
 
     private long usualNanos() {

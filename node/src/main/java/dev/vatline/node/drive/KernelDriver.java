@@ -94,7 +94,7 @@ public final class KernelDriver {
 
     private final LoopPressure pressure;
 
-    private final Gathering gathering;
+    private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
 
     /** Clients whose packets wait in their sockets, and whether the last one was large. */
@@ -128,7 +128,6 @@ public final class KernelDriver {
         this.leadership = leadership;
         this.loop = loop;
         clock = new KernelClock(time, loop, this::queueStep);
-        gathering = new Gathering(loop::busyNanos);
         this.outlet = outlet;
         this.recorder = recorder;
         pressure = new LoopPressure(loop, leadership, kernel, clients, clock);
@@ -343,7 +342,6 @@ public final class KernelDriver {
             if (!isWaitingForLog) {
                 seal();
             } else if (!hasMoreWork) {
-                doze();
                 wakeWithin(gatherNanos);
             }
         }
@@ -379,8 +377,8 @@ public final class KernelDriver {
         List<Runnable> then = waiting;
         unsealedBytes = 0;
 
-        gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs);
-        doze();
+        gathering.sealed(loop.steadyNanos(), loop.busyNanos(), recorder.unsealedWork(), outputs);
+        loop.doze(gathering.cadenceNanos(), NAP_NANOS);
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {
@@ -393,10 +391,6 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
-    }
-
-    private void doze() {
-        loop.doze(gathering.leastRemainingNanos(loop.steadyNanos()), (long) (1e6 * dev.vatline.base.Trial.values[1]));
     }
 
     /** Passes on what need not wait here for a commit that crosses regions, and returns the rest. */

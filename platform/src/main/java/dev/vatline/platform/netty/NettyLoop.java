@@ -64,11 +64,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void executeAfterNap(Runnable task) {
-        execute(dev.vatline.base.Trial.values[3] > 0 ? (Rounds.Patient) task::run : task);
-    }
-
-    @Override
     public Timer schedule(long delayNanos, Runnable task) {
         if (rounds.isShuttingDown()) {
             return () -> {};
@@ -102,7 +97,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private void runBlocking(Runnable work, Consumer<@Nullable RuntimeException> then) {
         try {
             work.run();
-            execute(() -> { then.accept(null); if (dev.vatline.base.Trial.values[2] > 0) { rounds.write(); } });
+            execute(() -> then.accept(null));
         } catch (RuntimeException failure) {
             execute(() -> then.accept(failure));
         }

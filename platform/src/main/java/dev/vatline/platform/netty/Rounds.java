@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread of a {@link NettyLoop}. */
 final class Rounds extends SingleThreadIoEventLoop {
-    /** A task that ends no nap. */
-    interface Patient extends Runnable {}
-
     final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
     private final AtomicInteger addingThreads = new AtomicInteger();
@@ -64,7 +61,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         try {
             super.addTask(task);
             UrgentSockets dozing = urgent;
-            if (dozing != null && !(task instanceof Patient)) {
+            if (dozing != null) {
                 dozing.wake();
             }
         } finally {
@@ -118,7 +115,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         return made;
     }
 
-    void write() {
+    private void write() {
         for (int left = writes.size(); left > 0; left--) {
             NettyLoop.runReporting(writes.remove());
         }
