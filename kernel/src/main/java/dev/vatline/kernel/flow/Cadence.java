@@ -39,16 +39,21 @@ final class Cadence {
 
     private static final int STRETCHED_PARTS = 3;
 
+    /** A packet costs about a sixth of this, so a longer batch would have little left to save. */
+    private static final double STRETCH_NANOS_PER_PACKET = 800_000;
+
     private long sealedNanos;
     private double turns;
     private double turnsOfSecond;
     private double packets;
     private double roundTripsNanos;
     private long usualBusyNanos;
+    private double usualPackets;
 
     /** @param busyNanos how long the kernel's loop has been busy since the last seal */
     void sealed(long nowNanos, long busyNanos, long batchTurns, List<Output> outputs) {
         usualBusyNanos += (Math.clamp(busyNanos, 0, LONGEST_STRETCH_NANOS) - usualBusyNanos) / REMEMBERED_BATCHES;
+        usualPackets += (outputs.size() - usualPackets) / REMEMBERED_BATCHES;
         double gapNanos = (double) Math.abs(nowNanos - sealedNanos);
         turnsOfSecond = turnsOfSecond * Math.max(0, 1 - gapNanos / SECOND_NANOS) + (double) batchTurns;
         double kept = MEMORY_NANOS / (MEMORY_NANOS + gapNanos);
@@ -84,7 +89,8 @@ final class Cadence {
     }
 
     private double mostStretchedNanos() {
-        return Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
+        double affordableNanos = Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
+        return Math.min(affordableNanos, usualPackets * STRETCH_NANOS_PER_PACKET);
     }
 
     private double meanRoundTripNanos() {

@@ -39,14 +39,18 @@ class DozeTest extends TwoNodes {
         Supplier<Clocks> read = () -> new Clocks(bobLoop.steadyNanos(), bobLoop.busyNanos());
         long nanos = TimeUnit.MILLISECONDS.toNanos(200);
         Clocks before = CompletableFuture.supplyAsync(read, bobLoop::execute).get();
-        CompletableFuture.runAsync(() -> {
-            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < nanos; ) {
-                LockSupport.parkNanos(nanos / 10);
-            }
-        }, bobLoop::execute).get();
+        CompletableFuture.runAsync(
+                        () -> {
+                            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < nanos; ) {
+                                LockSupport.parkNanos(nanos / 10);
+                            }
+                        },
+                        bobLoop::execute)
+                .get();
         Thread.sleep(500);
         Clocks after = CompletableFuture.supplyAsync(read, bobLoop::execute).get();
-        assertThat(after.busyNanos - before.busyNanos).isBetween(nanos, after.steadyNanos - before.steadyNanos - nanos / 100);
+        assertThat(after.busyNanos - before.busyNanos)
+                .isBetween(nanos, after.steadyNanos - before.steadyNanos - nanos / 100);
     }
 
     private void doze(long nanos) throws Exception {

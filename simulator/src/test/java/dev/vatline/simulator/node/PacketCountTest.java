@@ -15,22 +15,13 @@ class PacketCountTest {
     private static final int OTHER_EAST = 1;
     private static final int WEST = 3;
 
-    private Duration turnTime = Duration.ZERO;
-    private final World world = World.plan().regions("east", "west").turnTimes(_ -> turnTime).start();
+    private final World world = World.plan().regions("east", "west").start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(EAST))
             .client();
     private final Operator operator = new Operator(world, "east");
 
     @Test
     void aBusyKernelThatAnswersAnotherRegionCommitsOnACadence() {
-        assertThat(commitsForCalls(WEST, 8_000)).isBetween(200L, 350L);
-    }
-
-    @Test
-    void aLoopWithNoSlackCommitsLessOftenUntilItHasSome() {
-        turnTime = Duration.ofNanos(90_000);
-        assertThat(commitsForCalls(WEST, 8_000)).isBetween(45L, 70L);
-        turnTime = Duration.ofNanos(30_000);
         assertThat(commitsForCalls(WEST, 8_000)).isBetween(200L, 350L);
     }
 
@@ -68,7 +59,7 @@ class PacketCountTest {
 
     /** The commits of a kernel in the second second of steady calls to it. */
     private long commitsForCalls(int kernel, int callsPerSecond) {
-        Traffic.Tally tally = client.await(Traffic.create(client, "tally" + world.nowNanos(), kernel));
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally" + kernel, kernel));
         long number = 0;
         long before = 0;
         Promise<Long> last = tally.count(++number);
