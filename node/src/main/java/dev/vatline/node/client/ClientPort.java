@@ -121,8 +121,13 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                 handle(ToNode.decode(packet), packet);
             }
         } catch (MalformedException e) {
-            refuse(Cause.MALFORMED, String.valueOf(e.getMessage()));
+            refuse(e);
         }
+    }
+
+    @Override
+    public void refuse(MalformedException cause) {
+        refuse(Cause.MALFORMED, String.valueOf(cause.getMessage()));
     }
 
     /** The client's pings are behind its packet, and it cannot see what has left its own machine. */

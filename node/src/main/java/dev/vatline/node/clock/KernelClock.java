@@ -14,7 +14,11 @@ public final class KernelClock implements TimeWitness {
     /** Bounds the questions of a node whose clients never pause. */
     private static final long NEWS_GAP_NANOS = 5_000_000;
 
+    /** A kernel whose turns read the time this often in a second would lose more by doubt than its clients do by waiting. */
+    private static final int MANY_READINGS = 300;
+
     private final ClusterTime time;
+    private final NewsGate gate;
     private final Loop loop;
     private final Runnable whenAnswered;
     private long offsetMillis;
@@ -23,6 +27,9 @@ public final class KernelClock implements TimeWitness {
     private boolean doubtsOutage;
 
     private boolean isConfirmingNews;
+    private int readings;
+    private long countedMillis;
+    private long muchReadUntilMillis = Long.MIN_VALUE;
     private long sent;
     private long wanted;
     private long answered;
@@ -31,6 +38,8 @@ public final class KernelClock implements TimeWitness {
         this.time = time;
         this.loop = loop;
         this.whenAnswered = whenAnswered;
+        gate = new NewsGate(time, loop, this::hearNews);
+        countedMillis = loop.steadyMillis();
         doubtsOutage = time.replicas() == 1;
         offsetMillis = time.offsetMillis();
     }
@@ -61,6 +70,27 @@ public final class KernelClock implements TimeWitness {
         confirmNews();
     }
 
+    /** Runs what takes a client's packet, now or {@linkplain NewsGate a moment later}. */
+    public void admit(Runnable packet, boolean mayWait) {
+        gate.offer(
+                packet,
+                mayWait && time.witnesses() > 1 && !time.lacksWitness() && loop.steadyMillis() < muchReadUntilMillis);
+    }
+
+    /** Comes before input that must not overtake clients' packets. */
+    public void admitAll() {
+        gate.open();
+    }
+
+    private void countReading() {
+        if (++readings == MANY_READINGS) {
+            long nowMillis = loop.steadyMillis();
+            muchReadUntilMillis = nowMillis - countedMillis < 1_000 ? nowMillis + 1_000 : nowMillis;
+            countedMillis = nowMillis;
+            readings = 0;
+        }
+    }
+
     private void confirmNews() {
         if (!isConfirmingNews && time.hasUnconfirmedNews()) {
             isConfirmingNews = true;
@@ -81,6 +111,7 @@ public final class KernelClock implements TimeWitness {
     /** A cluster's only node has nobody to ask, and waits only while it doubts a jump of its clock. */
     @Override
     public long ask() {
+        countReading();
         // Another kernel's question may have ended the doubt with a step, of which this one has yet to be told.
         boolean isBorneOut =
                 !time.isInDoubt(loop) && time.offsetMillis() - offsetMillis <= ClusterTime.TOLERANCE_MILLIS;
@@ -100,9 +131,9 @@ public final class KernelClock implements TimeWitness {
         return answered;
     }
 
-    /** Whether a turn waits for an answer that should come soon. */
+    /** Whether a turn or a packet waits for an answer that should come soon. */
     public boolean isAwaited() {
-        return answered < wanted && !time.lacksWitness();
+        return (answered < wanted && !time.lacksWitness()) || !gate.isEmpty();
     }
 
     private void send() {

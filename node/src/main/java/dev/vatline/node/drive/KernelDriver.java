@@ -77,6 +77,9 @@ public final class KernelDriver {
         /** Asks for no more packets for a while, or says that the while is over. */
         void holdBack(boolean isHeld);
 
+        /** Ends the connection, for a packet that has changed nothing. */
+        void refuse(MalformedException cause);
+
         /** This kernel no longer runs here. */
         void detached();
     }
@@ -183,18 +186,30 @@ public final class KernelDriver {
 
     /** Returns the connection's number. */
     public long connect(Client client, Principal principal, long waitedMillis) {
+        clock.admitAll();
         long connection = ++lastConnection;
         clients.put(connection, client);
         tell(_ -> kernel.clientConnected(connection, principal, waitedMillis));
         return connection;
     }
 
-    /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
-        clock.hearNews();
         boolean isBulk = packet.length > SMALL_PACKET_BYTES;
+        clock.admit(() -> takeFromClient(connection, packet, isBulk), !isBulk && hasRoom());
+    }
+
+    private void takeFromClient(long connection, byte[] packet, boolean isBulk) {
+        Client sender = clients.get(connection);
+        if (sender == null) {
+            return;
+        }
         pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
-        take(packet, _ -> kernel.receiveFromClient(connection, packet));
+        try {
+            take(packet, _ -> kernel.receiveFromClient(connection, packet));
+        } catch (MalformedException e) {
+            forget(connection);
+            sender.refuse(e);
+        }
         Client client = (isBulk ? hasRoomForBulk() : hasRoom()) ? null : clients.get(connection);
         if (client != null && heldBack.put(connection, isBulk) == null) {
             client.holdBack(true);
@@ -202,6 +217,11 @@ public final class KernelDriver {
     }
 
     public void disconnect(long connection) {
+        clock.admitAll();
+        forget(connection);
+    }
+
+    private void forget(long connection) {
         Client client = clients.remove(connection);
         if (client != null) {
             heldBack.remove(connection);

@@ -1,0 +1,134 @@
+package dev.vatline.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client of a kernel whose turns use the time a thousand times a second, in a region of six nodes. */
+class BusyClocksTest {
+    interface Metronome extends Remote {
+        Promise<Integer> ticks();
+    }
+
+    interface Steps {
+        void tick();
+    }
+
+    static final class Ticker extends Durable<Steps> implements Metronome, Steps {
+        private int ticks;
+
+        Ticker() {
+            later().tick();
+        }
+
+        @Override
+        public void tick() {
+            ticks++;
+            schedule(Duration.ofMillis(1), Steps::tick);
+        }
+
+        @Override
+        public Promise<Integer> ticks() {
+            return Promise.of(ticks);
+        }
+    }
+
+    private World world;
+    private Client client;
+    private List<Metronome> metronomes;
+    private Desk desk;
+
+    @Test
+    void itsCallsHoldUpNoVatThatUsesTimeOnItsKernelOrThePeer() {
+        start(3, 1);
+        List<Integer> before = ticks();
+
+        for (int call = 0; call < 200; call++) {
+            var _ = desk.id();
+            world.run(Duration.ofMillis(10));
+        }
+
+        List<Integer> after = ticks();
+        assertThat(List.of(after.get(0) - before.get(0), after.get(1) - before.get(1)))
+                .allSatisfy(ticks -> assertThat(ticks).isGreaterThan(1_500));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "1,1", "3,0", "3,1"})
+    void itsCallSeesTheTrueTimeAfterTwoNodesHaveSlept(int replicas, int kernel) {
+        start(replicas, kernel);
+        world.suspend(world.nodes().subList(0, 2), Duration.ofDays(2));
+
+        Instant woke = world.now();
+        assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void withNoWitnessItsCallsGoOnUnlessTheyUseTheTime() {
+        start(1, 0);
+        world.suspend(world.nodes().subList(0, 2), Duration.ofDays(2));
+        Instant woke = world.now();
+        world.nodes().stream().skip(2).forEach(SimulatedNode::pause);
+
+        client.await(desk.note("needs no time"));
+        assertThat(world.now()).isBefore(woke.plusMillis(100));
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofMillis(500));
+        world.nodes().stream().skip(2).forEach(SimulatedNode::resume);
+
+        assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void itsLargeCallsOvertakeNoSmallOnes() {
+        start(3, 0);
+        List<String> notes = IntStream.range(0, 20)
+                .mapToObj(note -> note + "x".repeat(note % 5 == 4 ? 20_000 : 1))
+                .toList();
+
+        for (String note : notes) {
+            var _ = desk.note(note);
+            world.run(Duration.ofMillis(1));
+        }
+
+        assertThat(client.await(desk.notes())).isEqualTo(notes);
+    }
+
+    private void start(int replicas, int deskKernel) {
+        world = World.plan()
+                .regions("east")
+                .nodesPerRegion(6)
+                .replicas(replicas)
+                .delays(Duration.ofMillis(4), Duration.ofMillis(40))
+                .start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(deskKernel)));
+        world.run(Duration.ofSeconds(12));
+        metronomes = IntStream.range(0, 2)
+                .mapToObj(kernel -> client.await(client.create(
+                        "metronome-" + kernel,
+                        Metronome.class,
+                        Blueprint.of(Ticker.class).onKernel(kernel))))
+                .toList();
+        world.run(Duration.ofMillis(1_500));
+    }
+
+    private List<Integer> ticks() {
+        return metronomes.stream().map(each -> client.await(each.ticks())).toList();
+    }
+}
