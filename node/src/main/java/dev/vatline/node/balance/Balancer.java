@@ -26,6 +26,9 @@ public final class Balancer {
     /** A loop that gains must stay below this much of the one that is relieved. */
     static final double MARGIN = 0.9;
 
+    /** A follower takes little of a busy loop, so below this much of the mean it goes only to a node with fewer replicas. */
+    private static final double HOT = 1.5;
+
     /** With the load that it would leave on the loop that gains, and on the one that is relieved, and how far off those may be. */
     private record Option(Shift shift, double peak, double left, double doubt) {}
 
@@ -40,6 +43,7 @@ public final class Balancer {
     private final boolean isCalm;
     private final Map<Slot, List<Seat>> movable = new HashMap<>();
     private final Map<Slot, Seat> heaviest = new HashMap<>();
+    private final Map<Integer, Integer> replicasOn = new HashMap<>();
     private final Set<Integer> shifted = new HashSet<>();
 
     /** Nodes that a copy is on its way to or from. */
@@ -52,6 +56,7 @@ public final class Balancer {
         for (Seat seat : seats) {
             for (int node : seat.replicas()) {
                 if (table.isUsable(node)) {
+                    replicasOn.merge(node, seat.kernel() == Charter.KEEPERS ? 0 : 1, Integer::sum);
                     heaviest.merge(
                             table.slot(node, seat.kernel()),
                             seat,
@@ -93,7 +98,7 @@ public final class Balancer {
                 .filter(seat -> !shifted.contains(seat.kernel()))
                 .filter(seat ->
                         isSlow || (isCalm && table.isSteady(seat.kernel()) && !seat.equals(heaviest.get(source))))
-                .flatMap(seat -> shifts(seat, source.node()))
+                .flatMap(seat -> shifts(seat, source))
                 .map(shift -> weigh(shift, source))
                 .filter(option -> load - option.left >= LoadTable.LEAST_WORK)
                 .filter(option -> option.peak + LoadTable.LEAST_WORK + (isSlow ? 0 : option.doubt) <= MARGIN * load)
@@ -102,8 +107,10 @@ public final class Balancer {
     }
 
     /** A slow follower holds up no commit, so it is replaced only once it has stayed slow. */
-    private Stream<Shift> shifts(Seat seat, int from) {
+    private Stream<Shift> shifts(Seat seat, Slot source) {
+        int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != Charter.KEEPERS;
+        boolean isPressing = leads || table.slowness(from) > 1 || table.load(source) > HOT * table.mean(source);
         boolean mayCopy = leads || table.slowness(from) == 1 || table.hasStayedSlow(from);
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
@@ -114,6 +121,7 @@ public final class Balancer {
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
                 .filter(node -> table.room().allows(new Shift(seat, from, node)))
+                .filter(node -> isPressing || replicasOn.getOrDefault(node, 0) < replicasOn.getOrDefault(from, 0))
                 .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
         return Stream.concat(

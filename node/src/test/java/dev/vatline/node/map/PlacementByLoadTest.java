@@ -153,6 +153,14 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void noFollowerIsCopiedFromANodeThatIsOnlyAThirdBusierThanTheRest() {
+        ModelCluster cluster = new ModelCluster(USUAL, 10, 1);
+        cluster.work = kernel -> kernel < 3 ? 0.65 : kernel < 15 ? 0.4 : 0.35;
+
+        assertThat(cluster.run(300)).isEmpty();
+    }
+
+    @Test
     void afterGrowthAndADrainTheKernelsWithWorkAreSpread() throws Exception {
         ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
         cluster.work = kernel -> kernel < 9 ? 0.1 : 0;

@@ -79,17 +79,18 @@ class BusyClocksTest {
     @Test
     void withNoWitnessItsCallsGoOnUnlessTheyUseTheTime() {
         start(1, 0);
-        world.suspend(world.nodes().subList(0, 2), Duration.ofDays(2));
-        Instant woke = world.now();
+        Instant start = world.now();
         world.nodes().stream().skip(2).forEach(SimulatedNode::pause);
 
         client.await(desk.note("needs no time"));
-        assertThat(world.now()).isBefore(woke.plusMillis(100));
+        assertThat(world.now()).isBefore(start.plusMillis(100));
         Promise<Instant> time = desk.time();
+        var answer = client.future(time);
         world.run(Duration.ofMillis(500));
+        assertThat(answer).isNotDone();
         world.nodes().stream().skip(2).forEach(SimulatedNode::resume);
 
-        assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
+        assertThat(client.await(time)).isAfter(start);
     }
 
     @Test
