@@ -630,3 +630,5 @@ Another model that made none of them read what the second reading left out, and 
 | `OpenBugsTest` is gone | Its cases are ordinary tests in `DeepPipelinesTest`, `ManySendersTest`, `KeptFailuresTest` and `DeadlocksTest`, with the same bounds. The last runs the search itself in place of waiting an hour, since bare kernels have no map's leader. |
 | `CutOffKernelTest.soDoesACallOnAPromise`, `LoopCostsTest.oneThatKeeps*` | Renamed, with more cases and the same demands. |
 | `FactsTest.aSettledPromiseShows*` | It demanded that an unseen failure keeps its place, and now that it does not. |
+
+The random runs with a quota now start their tenants once every node has it. About one run in a hundred had a tenant grow on a node that had not heard yet, which the manual now states.

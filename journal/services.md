@@ -63,3 +63,8 @@ Most of those calls wait in a few busy lanes, so the slowest took 4 s. One call 
 
 - Waiting for work was first a call of its own. When a service ended, each worker that had left had an unobserved failure listed. The promise now comes inside a batch, where it is nobody's result.
 - A service first ticked four times a second for as long as any call waited. A simulated world could then never settle. It now slows to one tick in 15 s while no worker has a call, so after a failover `status` can be that late.
+
+## A lane is not a reference
+
+A test on real processes found two calls of one lane in the wrong order, once in 12,222, while services moved. Each had used a fresh `service(...)`, as the manual's example did.
+Those are two promises, and E-order says nothing about two. The manual had promised order for a lane, which was never built. Ordering them would need a rule in the protocol, so the example now keeps its reference, and the manual says why.

@@ -15,7 +15,9 @@ public interface Directory {
 
     /**
      * A reference to a service: workers or an HTTP address outside the cluster. Calls in one lane, such as an account's, run one
-     * at a time and in order. Different lanes run side by side. A {@link #lookup} of a service gives the lane {@code ""}.
+     * at a time, and different lanes run side by side. A {@link #lookup} of a service gives the lane {@code ""}.
+     *
+     * <p>Only calls on one reference are in order, so keep it. Those on two results of this method can pass each other.
      */
     <T extends Remote> T service(String name, Class<T> type, String lane);
 

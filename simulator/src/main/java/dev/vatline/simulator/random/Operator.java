@@ -85,6 +85,9 @@ final class Operator {
         }
         if (has(Chore.GO_ON)) {
             world.await(amend(new Amendment.Limit(Landlord.ONE_BOX)));
+            world.runUntil(() -> world.nodes().stream()
+                    .filter(SimulatedNode::isUp)
+                    .noneMatch(node -> node.charter().quotas().isEmpty()));
             landlord = new Landlord(
                     world,
                     world.clientProcess("landlord", "east", this::configure).client(),

@@ -27,6 +27,7 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
     private final Table<Iban, Money> balances = table();
     private final Table<String, Payment> payments = table();
     private final Table<Long, Feed.Slot<Posting>> postings = table();
+    private final Table<String, Screening> lanes = table();
 
     /**
      * @param secret what payers sign their orders with
@@ -65,12 +66,16 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
         return screener.isPresent() ? screen(payment, screener.get()) : cleared(payment);
     }
 
-    /** Each payer has a lane, so its payments are screened in order and hold up no other's. */
+    /** Each payer has a lane, so its payments hold up no other's. They are screened in order, since they use one reference. */
     private Promise<Payment> screen(Payment payment, String service) {
         payments.put(payment.reference(), payment.with(Status.SCREENING));
         String payer = payment.from().toString();
         String payee = payment.to().toString();
-        Screening screening = directory().service(service, Screening.class, payer);
+        Screening screening = lanes.get(payer);
+        if (screening == null) {
+            screening = directory().service(service, Screening.class, payer);
+            lanes.put(payer, screening);
+        }
         Promise<Boolean> isClear = screening.clear(payer, payee);
         return after(isClear).screened(payment, isClear);
     }
