@@ -11,9 +11,13 @@ public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     private static final int MOST_KERNELS_UNASKED = 16;
     private static final long HEAP_BYTES_PER_KERNEL = 512 << 20;
 
-    /** How many kernels suit a machine. A third of its cores go to syncs, checkpoints and the collector. */
-    public static int kernelsFor(int cores, long heapBytes) {
-        return Math.clamp(Math.min(cores * 2L / 3, heapBytes / HEAP_BYTES_PER_KERNEL), 1, MOST_KERNELS_UNASKED);
+    /** Among more kernels than this, few calls share a packet, and the network needs as many cores as they do. */
+    private static final int MANY_KERNELS = 64;
+
+    /** How many kernels suit a machine among so many. A third of its cores go to syncs, checkpoints and the collector. */
+    public static int kernelsFor(int cores, long heapBytes, int nodes) {
+        int byCores = Math.clamp(MANY_KERNELS / nodes, cores / 3, cores * 2 / 3);
+        return Math.clamp(Math.min(byCores, heapBytes / HEAP_BYTES_PER_KERNEL), 1, MOST_KERNELS_UNASKED);
     }
 
     /** With at least this many kernels for each node. */

@@ -80,7 +80,10 @@ public final class ConfigFile {
         int cores = Runtime.getRuntime().availableProcessors();
         int kernels = cluster(top).has("kernels_per_node")
                 ? founding.layout().kernelsPerNode()
-                : Layout.kernelsFor(cores, Runtime.getRuntime().maxMemory());
+                : Layout.kernelsFor(
+                        cores,
+                        Runtime.getRuntime().maxMemory(),
+                        founding.map().nodes().size());
         Section tls = top.section("tls", "authority", "certificate", "key");
         Address listen = founder == null || top.has("listen") ? top.address("listen") : founder.address();
         return new NodeConfig(

@@ -303,7 +303,13 @@ final class Planner {
     /** The nodes for one more kernel of a region, or none if there are too few. */
     private List<Integer> chooseReplicas(String region) {
         List<Integer> replicas = new ArrayList<>();
-        Set<Integer> crowded = leadersOnTheNextLoop();
+        List<Seat> sharing = kernelsOnTheNextLoop();
+        Set<Integer> crowded =
+                sharing.stream().map(seat -> seat.replicas().getFirst()).collect(Collectors.toSet());
+        int[] followers = new int[replicasOn.length];
+        if (draft.layout.kernelsPerNode() > 1) {
+            sharing.forEach(seat -> seat.replicas().stream().skip(1).forEach(node -> followers[node]++));
+        }
         usable(region).stream()
                 .min(Comparator.comparing(room::isTight)
                         .thenComparing(loads::isAvoided)
@@ -311,19 +317,24 @@ final class Planner {
                         .thenComparing(fewest(ledBy)))
                 .ifPresent(replicas::add);
         for (String other : followerRegions(region)) {
-            emptiest(other, replicas, zones.mayJoin(replicas, other)).ifPresent(replicas::add);
+            usable(other).stream()
+                    .filter(node -> !replicas.contains(node))
+                    .filter(zones.mayJoin(replicas, other))
+                    .min(Comparator.comparing(loads::isAvoided)
+                            .thenComparingInt(node -> followers[node])
+                            .thenComparing(fewest(replicasOn)))
+                    .ifPresent(replicas::add);
         }
         return replicas.size() < draft.layout.replicas() ? List.of() : replicas;
     }
 
-    /** The nodes on which the next new kernel would share a thread with one that they lead. */
-    private Set<Integer> leadersOnTheNextLoop() {
+    /** Those with which the next new kernel would share a thread, on any node that has both. */
+    private List<Seat> kernelsOnTheNextLoop() {
         int loops = draft.layout.kernelsPerNode();
         int next = Charter.loopOf(draft.kernels().size(), loops);
         return draft.liveKernels().stream()
                 .filter(seat -> Charter.loopOf(seat.kernel(), loops) == next && !retirements.isClosed(seat.kernel()))
-                .map(seat -> seat.replicas().getFirst())
-                .collect(Collectors.toSet());
+                .toList();
     }
 
     private List<String> followerRegions(String region) {

@@ -9,16 +9,45 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster has as many kernels as its machines can run. */
 class KernelsForCoresTest {
     @Test
     void aNodeHasRoomByItsCoresAndItsHeap() {
-        assertThat(Layout.kernelsFor(1, 64 << 20)).isEqualTo(1);
-        assertThat(Layout.kernelsFor(2, 4L << 30)).isEqualTo(1);
-        assertThat(Layout.kernelsFor(6, 4L << 30)).isEqualTo(4);
-        assertThat(Layout.kernelsFor(6, 1L << 30)).isEqualTo(2);
+        assertThat(Layout.kernelsFor(1, 64 << 20, 3)).isEqualTo(1);
+        assertThat(Layout.kernelsFor(2, 4L << 30, 3)).isEqualTo(1);
+        assertThat(Layout.kernelsFor(6, 4L << 30, 3)).isEqualTo(4);
+        assertThat(Layout.kernelsFor(6, 1L << 30, 3)).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeOfALargeClusterLeavesMoreCoresToTheNetwork() {
+        assertThat(IntStream.of(9, 21, 30, 600).map(nodes -> Layout.kernelsFor(8, 8L << 30, nodes)))
+                .containsExactly(5, 3, 2, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFollowersOfAddedKernelsAreDealtOutOverEachNodesLoops(boolean isSpread) {
+        World world = (isSpread ? World.plan().spreadReplicas() : World.plan())
+                .nodesPerRegion(5)
+                .tuning(Tuning.DEFAULT.withKernels(5))
+                .start();
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(world.map().kernels()).hasSize(75);
+        assertThat(world.map().kernels().stream()
+                        .flatMap(seat -> seat.replicas().stream()
+                                .skip(1)
+                                .map(node -> List.of(node, Charter.loopOf(seat.kernel(), 5))))
+                        .collect(Collectors.groupingBy(loop -> loop, Collectors.counting()))
+                        .values())
+                .allMatch(followers -> followers <= 3);
     }
 
     @Test
