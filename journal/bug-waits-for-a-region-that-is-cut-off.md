@@ -31,4 +31,4 @@ The first form of this fix let Rob's watches for others pass Gina's. One random 
 
 **Cost.** A passed promise carries its fence, which is mostly one position or none. A plain call pays nothing.
 
-**Test.** `CutOffKernelTest`.
+**Test.** `CutOffKernelTest`. In five runs on nine real nodes, a region that had only clients was cut off for 20 s, and no call from the other two waited for the heal.

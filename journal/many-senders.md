@@ -13,5 +13,6 @@ The pace falls from a third of the hard cap, as an object's does from the soft l
 A pause lasts at most 250 ms, so one large send cannot stop a vat for minutes. So workers that each send over 16 KiB go faster than the slowest pace, at four turns a second.
 
 **Costs.** A call within its window pays one comparison. In a vat that pauses, every call waits behind the sending turns ahead of it in the inbox, even one that would release the flood. Resolutions from other vats are not held up.
+That wait can be long. On three real nodes, a loop that made workers faster than they ran, each sending 16 kB, was slowed and not cut. But its inbox had grown, and one unrelated call to that vat took 134 s.
 
 **Test.** `ManySendersTest`, and the random runs with low caps.
