@@ -88,7 +88,12 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
             return Promise.of(payment.with(Status.REJECTED));
         }
         payments.put(payment.reference(), payment);
-        return isClear.succeeded() ? cleared(payment) : Promise.of(payment);
+        if (isClear.succeeded()) {
+            return cleared(payment);
+        }
+        // The reference is broken for good if the service was missing, so the next payment asks for another.
+        lanes.remove(payment.from().toString());
+        return Promise.of(payment);
     }
 
     private Promise<Payment> cleared(Payment payment) {
