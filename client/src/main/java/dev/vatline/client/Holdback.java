@@ -31,6 +31,9 @@ final class Holdback {
     /** The lookups of one name. Those of different names cannot tell their order. */
     private record Lookups(String name) implements Topic {}
 
+    /** The requests with one key, of which the first must be the one that runs. */
+    private record Attempts(String key) implements Topic {}
+
     private enum All implements Topic {
         LOOKUPS,
         REQUESTS
@@ -79,6 +82,9 @@ final class Holdback {
         switch (work) {
             case Draft draft -> {
                 join(waiting, All.REQUESTS);
+                if (draft.once != null) {
+                    queue(waiting, new Attempts(draft.once.key()));
+                }
                 draft.steps.forEach(step -> place(waiting, step));
             }
             case Work.Release(Held released) -> {

@@ -124,6 +124,17 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
+    void aRequestThatWaitsForItsTargetKeepsItsKey() {
+        Desk bob = client.await(find("bob"));
+        Desk ann = find("ann");
+        Promise<Integer> first = client.once("key", () -> ann.note(5));
+        Promise<Integer> second = client.once("key", () -> bob.note(5));
+
+        assertFails(() -> client.await(second), NOT_RUN, "KeyReused");
+        assertThat(client.await(first)).isEqualTo(1);
+    }
+
+    @Test
     void theNextProcessMayReachTheSameObjectAnotherWay() {
         operator.await(bobsDesk.setNext(annsDesk));
         Desk ann = find("ann");
