@@ -44,8 +44,8 @@ public interface Leadership {
      */
     void delegate(int releaser, byte[] packet, Runnable fallback);
 
-    /** How long the last sync took on the replica where it took longest. */
-    long slowestSyncMillis();
+    /** How much longer the last sync took on the slowest replica than on the quickest. */
+    long syncLagMillis();
 
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();

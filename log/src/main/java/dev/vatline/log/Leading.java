@@ -133,12 +133,14 @@ final class Leading implements Leadership, Rows {
     }
 
     @Override
-    public long slowestSyncMillis() {
-        long millis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
+    public long syncLagMillis() {
+        long slowest = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
+        long quickest = slowest;
         for (FollowerProgress follower : leader.followers()) {
-            millis = Math.max(millis, follower.readiness().syncMillis());
+            slowest = Math.max(slowest, follower.readiness().syncMillis());
+            quickest = Math.min(quickest, follower.readiness().syncMillis());
         }
-        return millis;
+        return slowest - quickest;
     }
 
     @Override

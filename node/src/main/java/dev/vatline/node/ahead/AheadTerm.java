@@ -18,7 +18,7 @@ final class AheadTerm {
     private static final long TICK_NANOS = 25_000_000;
     private static final long ASK_AGAIN_MILLIS = 100;
 
-    /** After trouble, it does not run ahead for this long. */
+    /** After a batch that was too large to undo, it takes no early packet for this long. */
     private static final long PAUSE_MILLIS = 1_000;
 
     /** Longer than an election takes. */
@@ -35,7 +35,6 @@ final class AheadTerm {
     private final AheadFlag flag;
     private final EarlyArrivals arrivals;
     private final List<Runnable> whenCertain = new ArrayList<>(0);
-    private long sendsFromMillis = Long.MIN_VALUE;
     private long takesFromMillis = Long.MIN_VALUE;
     private long askFromMillis = Long.MIN_VALUE;
     private long promptMillis;
@@ -122,13 +121,7 @@ final class AheadTerm {
 
     /** Returns the number of the present batch if it may send to a kernel early, and otherwise {@link LinkPacket#FINAL}. */
     long sendEarly(int receiver) {
-        if (!neighbours.has(receiver)) {
-            return LinkPacket.FINAL;
-        }
-        if (finality.isLate() || finality.hasSlowDisk()) {
-            sendsFromMillis = loop.steadyMillis() + PAUSE_MILLIS;
-        }
-        return loop.steadyMillis() >= sendsFromMillis && finality.maySendEarly() && flag.raise()
+        return neighbours.has(receiver) && finality.maySendEarly() && flag.raise()
                 ? finality.sendEarly(receiver)
                 : LinkPacket.FINAL;
     }

@@ -23,7 +23,11 @@ final class LeaderFinality implements Leadership {
     /** A batch is late if it takes this much longer than storing one usually does. */
     private static final long SLACK_MILLIS = 50;
 
-    private static final long SLOW_SYNC_MILLIS = 10;
+    /** One that takes this much longer waits for a failure, which early packets would pass on to more kernels. */
+    private static final long STUCK_MILLIS = 250;
+
+    /** A disk that lags by more costs its whole region more than early packets save its three kernels. */
+    private static final long SLOW_SYNC_MILLIS = 30;
 
     private static final class Pending {
         final List<BatchId> needs = new ArrayList<>(0);
@@ -60,8 +64,8 @@ final class LeaderFinality implements Leadership {
     /** How long storing a batch usually takes. It is negative until one has been stored. */
     private long storeMillis = -1;
 
-    /** The slowest replica's sync, averaged over a few dozen batches. */
-    private double syncMillis;
+    /** {@link #syncLagMillis}, averaged over a few dozen batches. */
+    private double usualLagMillis;
 
     private boolean hasEnded;
 
@@ -119,13 +123,12 @@ final class LeaderFinality implements Leadership {
 
     /** Whether the oldest batch should have been final by now. */
     boolean isLate() {
-        return (!pending.isEmpty() || !open.needs.isEmpty())
-                && loop.steadyMillis() - oldest().sinceMillis > storeMillis + SLACK_MILLIS;
+        return isLateBy(SLACK_MILLIS);
     }
 
-    /** Whether some replica's syncs are so slow that the whole of its region would feel them. */
-    boolean hasSlowDisk() {
-        return syncMillis > SLOW_SYNC_MILLIS;
+    private boolean isLateBy(long millis) {
+        return (!pending.isEmpty() || !open.needs.isEmpty())
+                && loop.steadyMillis() - oldest().sinceMillis > storeMillis + millis;
     }
 
     boolean isTooLargeToUndo() {
@@ -137,10 +140,12 @@ final class LeaderFinality implements Leadership {
         return isCertain() && !(open.callbacks.isEmpty() && undoNumbers.isEmpty());
     }
 
-    /** Whether sending early saves a wait and is likely to be safe: followers in two other regions keep up, and the log is not strained. */
+    /** Whether sending early saves a wait and is likely to be safe: all three replicas keep up, and nothing is stuck or strained. */
     boolean maySendEarly() {
         return (rows.writtenBytes() > 0 || !pending.isEmpty() || !isCertain())
                 && storeMillis >= 0
+                && usualLagMillis <= SLOW_SYNC_MILLIS
+                && !isLateBy(STUCK_MILLIS)
                 && !mustWait()
                 && !isStrained()
                 && releasers().size() >= 2;
@@ -234,8 +239,8 @@ final class LeaderFinality implements Leadership {
     }
 
     @Override
-    public long slowestSyncMillis() {
-        return log.slowestSyncMillis();
+    public long syncLagMillis() {
+        return log.syncLagMillis();
     }
 
     @Override
@@ -343,6 +348,6 @@ final class LeaderFinality implements Leadership {
     /** The usual time falls at once and rises slowly, so that one stall does not raise it much. */
     private void noteStoreTime(long millis) {
         storeMillis = storeMillis < 0 ? millis : Math.min(millis, storeMillis + 1 + storeMillis / 16);
-        syncMillis += ((double) Math.min(log.slowestSyncMillis(), 2 * SLOW_SYNC_MILLIS) - syncMillis) / 32;
+        usualLagMillis += ((double) Math.min(log.syncLagMillis(), 2 * SLOW_SYNC_MILLIS) - usualLagMillis) / 32;
     }
 }

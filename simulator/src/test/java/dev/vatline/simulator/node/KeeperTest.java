@@ -64,7 +64,7 @@ class KeeperTest implements MapLeader.Outlet {
         }
 
         @Override
-        public long slowestSyncMillis() {
+        public long syncLagMillis() {
             return 0;
         }
 

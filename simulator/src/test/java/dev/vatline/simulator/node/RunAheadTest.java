@@ -95,6 +95,31 @@ class RunAheadTest {
     }
 
     @Test
+    void aShortStallDoesNotStopIt() {
+        warm();
+        Promise<Integer> stalled = west.getFirst().visit(west.subList(1, 3));
+        world.run(Duration.ofMillis(60));
+        SimulatedNode leader = world.leaderOf(3);
+        leader.pause();
+        var _ = west.getFirst().visit(west.subList(1, 3));
+        world.run(Duration.ofMillis(150));
+        leader.resume();
+        client.await(stalled);
+        world.run(Duration.ofMillis(200));
+
+        assertThat(world.runUntil(west.getFirst().visit(west.subList(1, 3))::succeeded, Duration.ofMillis(100)))
+                .isTrue();
+    }
+
+    @Test
+    void disksThatAreAllSlowDoNotStopIt() {
+        world.nodes().forEach(node -> node.delaySyncs(Duration.ofMillis(15)));
+        IntStream.range(0, 10).forEach(_ -> timeTenHops(world, client, west));
+
+        assertThat(timeTenHops(world, client, west)).isLessThan(Duration.ofMillis(160));
+    }
+
+    @Test
     void withoutItEachHopInOneRegionTakesARoundTrip() {
         World plain = World.plan().spreadReplicas().start();
         Client caller = plain.client("east");
