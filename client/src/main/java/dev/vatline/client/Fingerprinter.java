@@ -93,7 +93,8 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identities.of(held));
         } else if (outcome == null) {
-            sum += Fingerprint.term(place, held.export == null ? held.claim.kernelName : held.export.lastingName);
+            long name = Names.isPromise(held.name()) ? held.claim.kernelName : held.name();
+            sum += Fingerprint.term(place, held.export == null ? name : held.export.lastingName);
         } else if (outcome instanceof Outcome.Reference) {
             add(place, held.inside.getFirst());
         } else {

@@ -15,6 +15,7 @@ final class Inbox {
     private final ExportedObjects exports;
     private final Deliveries deliveries;
     private final Previews previews;
+    private final PreviewedReferences previewed;
     private final IgnoredFailures ignored;
     private final List<Event.Told> following = new ArrayList<>();
     private final List<Event> first = new ArrayList<>(1);
@@ -25,7 +26,9 @@ final class Inbox {
             ExportedObjects exports,
             Deliveries deliveries,
             Previews previews,
+            PreviewedReferences previewed,
             IgnoredFailures ignored) {
+        this.previewed = previewed;
         this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
@@ -34,6 +37,7 @@ final class Inbox {
     }
 
     void told(Event.Told told) {
+        previewed.told(told);
         if (first.isEmpty()) {
             first.add(told);
             awaited = told.following();
@@ -49,7 +53,12 @@ final class Inbox {
         for (Event.Told told; (told = previews.next(eventsSeen, this::hasOtherReaders)) != null; ) {
             Held promise = holdings.find(told.promise());
             if (promise != null && promise.outcome() == null) {
-                settle(promise, told, List.of());
+                List<Held> inside = List.of();
+                if (told.outcome() instanceof Outcome.Reference(long object)) {
+                    inside = List.of(handleFor(object, Inbox::isUsable));
+                    previewed.shown(promise, inside.getFirst());
+                }
+                settle(promise, told, inside);
             }
         }
     }
@@ -137,26 +146,32 @@ final class Inbox {
         return !held.released;
     }
 
-    /** Counts one more copy of each name. A handle that cannot be taken, since it has been released, is made anew. */
+    /** Counts one more copy of each name. */
     private List<Held> acquire(long[] names, Predicate<Held> take) {
         if (names.length == 0) {
             return List.of();
         }
         List<Held> handles = new ArrayList<>(names.length);
         for (long name : names) {
-            Held held = holdings.find(name);
-            if (held != null) {
-                held.callOffHeldRelease();
-            }
-            if (held == null || !take.test(held)) {
-                ExportedObject own = exports.named(name);
-                held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);
-                holdings.bind(held, name, 0, 0);
-                var _ = take.test(held);
-            }
+            Held held = handleFor(name, take);
             held.claim.times++;
             handles.add(held);
         }
         return handles;
+    }
+
+    /** A handle that cannot be taken, since it has been released, is made anew. */
+    private Held handleFor(long name, Predicate<Held> take) {
+        Held held = holdings.find(name);
+        if (held != null) {
+            held.callOffHeldRelease();
+        }
+        if (held == null || !take.test(held)) {
+            ExportedObject own = exports.named(name);
+            held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);
+            holdings.bind(held, name, 0, 0);
+            var _ = take.test(held);
+        }
+        return held;
     }
 }

@@ -49,6 +49,7 @@ final class Incarnation implements Line.Owner {
     private final UnsavedRequests outbox = new UnsavedRequests();
     private final Previews previews = new Previews();
 
+    private final PreviewedReferences previewed;
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Holdback holdback;
     final Binder binder;
@@ -82,7 +83,8 @@ final class Incarnation implements Line.Owner {
         var ignored = new IgnoredFailures(environment, ticker::wake);
         holdback = new Holdback(scope.host, unbound::add);
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
-        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
+        previewed = new PreviewedReferences(scope.holdings, outbox);
+        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, previewed, ignored);
         route = new KernelChoice(options, environment.random());
         line = new Line(environment, options, route, this);
     }
@@ -172,6 +174,7 @@ final class Incarnation implements Line.Owner {
         attached = false;
         mayExist = true;
         previews.connectionOpened();
+        previewed.connectionOpened();
         line.send(List.of(new FromClient.Attach(
                 name,
                 options.session() != null,
@@ -385,8 +388,8 @@ final class Incarnation implements Line.Owner {
             }
         }
         binder.listIgnoredRefusals();
-        while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
-            List<FromClient> packet = outbox.takePacket();
+        while (outbox.hasUnsent(previewed::allows) || (!holdsEvents && receipts.isOwed(due))) {
+            List<FromClient> packet = outbox.takePacket(previewed::allows);
             if (!holdsEvents && receipts.isOwed(true)) {
                 packet.add(receipts.acknowledge());
             }

@@ -1,5 +1,7 @@
 package dev.vatline.client;
 
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -51,8 +53,8 @@ final class UnsavedRequests {
         return unsavedBytes;
     }
 
-    boolean hasUnsent() {
-        return !unsent.isEmpty();
+    boolean hasUnsent(Predicate<FromClient.Request> mayGo) {
+        return !unsent.isEmpty() && mayGo.test(unsent.element().request);
     }
 
     boolean isEmpty() {
@@ -73,16 +75,26 @@ final class UnsavedRequests {
         }
     }
 
-    /** The requests for the next packet. */
-    List<FromClient> takePacket() {
+    /** The requests for the next packet, up to the first that may not go yet. */
+    List<FromClient> takePacket(Predicate<FromClient.Request> mayGo) {
         List<FromClient> packet = new ArrayList<>();
-        for (long bytes = 0; bytes < PACKET_BYTES && !unsent.isEmpty(); ) {
+        for (long bytes = 0; bytes < PACKET_BYTES && hasUnsent(mayGo); ) {
             Entry entry = unsent.remove();
             sent.add(entry);
             packet.add(entry.request);
             bytes += entry.bytes;
         }
         return packet;
+    }
+
+    /** Changes the acts of the requests from {@code first} on that this connection has not been given. */
+    void changeUnsent(long first, UnaryOperator<Act> change) {
+        for (int i = unsent.size(); i > 0; i--) {
+            Entry entry = unsent.remove();
+            FromClient.Request old = entry.request;
+            List<Act> acts = old.sequence() < first ? old.acts() : old.acts().stream().map(change).toList();
+            unsent.add(new Entry(new FromClient.Request(old.sequence(), acts, old.once(), old.trace()), entry.bytes, entry.fate));
+        }
     }
 
     /** Starts again on a new connection, whose kernel has the requests up to {@code known}. */

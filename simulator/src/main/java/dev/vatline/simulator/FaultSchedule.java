@@ -101,7 +101,9 @@ public final class FaultSchedule {
         FinalityCheck finality = new FinalityCheck();
         network.tap((from, to, packet) -> {
             PeerMessage sent = PeerMessage.isDatagram(packet) ? PeerMessage.decode(packet) : null;
-            if (sent instanceof PeerMessage.LinkPacket link && link.earlyBatch() != PeerMessage.LinkPacket.FINAL) {
+            if (Moment.previewsReference(world, to, packet)) {
+                world.node(from.nodeName()).drivers().forEach(led -> strikeSoon(chance, Moment.PREVIEWED, led.id(), from, from));
+            } else if (sent instanceof PeerMessage.LinkPacket link && link.earlyBatch() != PeerMessage.LinkPacket.FINAL) {
                 finality.sent(link);
                 strikeSoon(chance / 10, Moment.RAN_AHEAD, link.from(), from, to);
             } else if (sent instanceof PeerMessage.Notice notice) {

@@ -164,7 +164,8 @@ public final class Reports {
             long number = attachment.certainEvents.remove();
             if (pressure.wantsPreviews()
                     && events.get(session, number) instanceof Event.Told told
-                    && told.sizeBytes() <= OWN_BYTES) {
+                    && ToClient.Preview.canCarry(told)
+ && told.sizeBytes() <= OWN_BYTES) {
                 previews.add(new ToClient.Preview(number, told));
             }
         }

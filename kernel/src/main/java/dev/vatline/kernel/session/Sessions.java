@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -22,7 +23,6 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
-import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +45,7 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
+    private final Aliases aliases;
 
     private final Table<Session> sessions;
 
@@ -59,7 +60,9 @@ public final class Sessions {
             Events events,
             OpenCalls openCalls,
             SessionRows rows,
-            IdempotencyKeys keys) {
+            IdempotencyKeys keys,
+            Aliases aliases) {
+        this.aliases = aliases;
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -209,7 +212,7 @@ public final class Sessions {
                 outcome.references(),
                 following -> new Event.Told(promise, outcome, following, isThroughOthers));
         Attachment attachment = attachments.get(id);
-        if (attachment != null && isCertain(attachment, promise, outcome) && ToClient.Preview.canCarry(outcome)) {
+        if (attachment != null && isCertain(attachment, promise, outcome)) {
             attachment.certainEvents.add(session.events.tail());
         }
     }
@@ -276,12 +279,14 @@ public final class Sessions {
         return true;
     }
 
+    /** A promise for an object here can also settle by way of a call on it, so the next leader may tell it differently. */
     private boolean isCertain(Attachment attachment, long promise, Outcome outcome) {
         Mail.Told answer = attachment.certainAnswer;
         attachment.certainAnswer = null;
         return answer != null
                 && answer.promise() == promise
-                && answer.answer().outcome().equals(outcome);
+                && answer.answer().outcome().equals(outcome)
+                && !(outcome instanceof Outcome.Reference(long object) && aliases.of(Names.maker(object)) == store.kernel());
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

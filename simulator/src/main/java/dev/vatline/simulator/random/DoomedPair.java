@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.simulator.consensus.Moment;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
@@ -24,15 +25,38 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         return "pair-" + rank;
     }
 
+    @Override
+    public void strike() {
+        CompletableFuture<Host> previewer = new CompletableFuture<>();
+        world.network().tap((from, to, packet) -> {
+            if (!previewer.isDone() && !hasRank(from, rank) && Moment.previewsReference(world, to, packet)) {
+                previewer.complete(from);
+            }
+        });
+        CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
+        boolean awaitsPreview = dice.nextInt(3) == 0;
+        world.runUntil(awaitsPreview ? previewer::isDone : sender::isDone, PATIENCE);
+        if (awaitsPreview && previewer.isDone()) {
+            losePreview(previewer.join());
+        } else {
+            loseEarlyBatch(sender.getNow(hosts(this::isDoomed).getFirst()));
+        }
+        world.heal();
+        isolate();
+    }
+
+    /** A client is shown a reference, whose batch is then lost. Its sender may be among the doomed. */
+    private void losePreview(Host leader) {
+        isolate();
+        world.network().partition(List.of(leader), world.nodes().stream().map(SimulatedNode::host).filter(host -> !host.equals(leader)).toList());
+        world.run(PATIENCE.dividedBy(2));
+    }
+
     /**
      * A leader sends a batch early, which then mostly never reaches its followers. The doomed kernels are cut off from the
      * others, and often from the map, and have some seconds to elect leaders and go on.
      */
-    @Override
-    public void strike() {
-        CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
-        world.runUntil(sender::isDone, PATIENCE);
-        Host leader = sender.getNow(hosts(this::isDoomed).getFirst());
+    private void loseEarlyBatch(Host leader) {
         List<Cut> cuts = new ArrayList<>();
         if (dice.nextInt(4) > 0) {
             cuts.add(world.network()

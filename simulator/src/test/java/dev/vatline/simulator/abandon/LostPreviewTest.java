@@ -44,6 +44,9 @@ class LostPreviewTest {
     private final Reader reader = client.await(
             client.create("reader", Reader.class, Blueprint.of(Clerk.class).onKernel(3)));
 
+    private final Book survivor = client.await(
+            client.create("survivor", Book.class, Blueprint.of(Site.Ledger.class).onKernel(3)));
+
     LostPreviewTest() {
         world.settle();
     }
@@ -55,6 +58,45 @@ class LostPreviewTest {
 
         assertThat(site.failureOf(shown.write("later"))).isEqualTo("Abandoned");
         assertThat(client.await(reader.read(Promise.of(List.of("later"))))).containsExactly("later");
+    }
+
+    @Test
+    void requestsThatUsedALostReferenceFailWithItsPromiseAndThoseBehindThemRun() {
+        Book shown = client.await(lost.another());
+        Promise<List<String>> called = shown.write("at once");
+        var _ = survivor.keep(shown);
+        Promise<List<String>> passed = survivor.writeKept("by another");
+        Promise<List<String>> behind = survivor.write("behind");
+        loseTheLeaderAndTheSender();
+
+        assertThat(site.failureOf(called)).isEqualTo("Abandoned");
+        assertThat(site.failureOf(passed)).isEqualTo("Abandoned");
+        assertThat(client.await(behind)).containsExactly("behind");
+    }
+
+    /** Calls on it had to follow those of the lost sender. */
+    @Test
+    void aLostReferenceToASurvivorIsRefusedAndALaterOneWorks() {
+        client.await(lost.keep(survivor));
+        world.settle();
+        Book shown = client.await(lost.kept());
+        loseTheLeaderAndTheSender();
+
+        assertThat(site.failureOf(shown.write("refused"))).isEqualTo("Abandoned");
+        assertThat(client.await(client.await(client.lookup("survivor", Book.class)).write("later"))).containsExactly("later");
+    }
+
+    @Test
+    void whileTheSenderIsAwayRequestsThatDoNotUseItsReferenceGoOn() {
+        Book shown = client.await(lost.another());
+        loseTheLeader();
+        senders().forEach(SimulatedNode::pause);
+
+        assertThat(client.await(survivor.write("meanwhile"))).containsExactly("meanwhile");
+        Promise<List<String>> held = shown.write("held");
+        world.run(Duration.ofSeconds(1));
+        senders().forEach(SimulatedNode::resume);
+        assertThat(client.await(held)).containsExactly("held");
     }
 
     @Test
@@ -94,11 +136,19 @@ class LostPreviewTest {
         assertThat(site.failureOf(reader.read(shown))).isEqualTo(type).isNotEmpty();
     }
 
-    private void loseTheLeaderAndTheSender() {
+    private void loseTheLeader() {
         SimulatedNode leader = world.leaderOf(2);
         world.network().block(List.of(leader.host()), world.hosts());
         leader.destroy();
-        Stream.of("east-1", "west-1", "south-1").map(world::node).forEach(SimulatedNode::destroy);
+    }
+
+    private Stream<SimulatedNode> senders() {
+        return Stream.of("east-1", "west-1", "south-1").map(world::node);
+    }
+
+    private void loseTheLeaderAndTheSender() {
+        loseTheLeader();
+        senders().forEach(SimulatedNode::destroy);
         site.amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
         site.repair();
     }

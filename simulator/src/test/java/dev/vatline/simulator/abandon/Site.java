@@ -30,6 +30,8 @@ final class Site {
         /** Keeps another book, in which {@link #writeKept} writes. */
         Promise<Void> keep(Book book);
 
+        Book kept();
+
         Promise<List<String>> writeKept(String entry);
 
         /** Writes in the kept book, and has another keep it too. */
@@ -64,6 +66,11 @@ final class Site {
         public Promise<Void> keep(Book book) {
             kept.add(book);
             return Promise.done();
+        }
+
+        @Override
+        public Book kept() {
+            return kept.getFirst();
         }
 
         @Override

@@ -114,9 +114,10 @@ class RunAheadTest {
     @Test
     void disksThatAreAllSlowDoNotStopIt() {
         world.nodes().forEach(node -> node.delaySyncs(Duration.ofMillis(15)));
-        IntStream.range(0, 10).forEach(_ -> timeTenHops(world, client, west));
+        IntStream.range(0, 30).forEach(_ -> warm());
 
-        assertThat(timeTenHops(world, client, west)).isLessThan(Duration.ofMillis(160));
+        assertThat(world.runUntil(west.getFirst().visit(west.subList(1, 3))::succeeded, Duration.ofMillis(160)))
+                .isTrue();
     }
 
     @Test

@@ -66,6 +66,19 @@ class SpreadTest {
     }
 
     @Test
+    void aReferenceAndTheNextCallOnItWaitForNoCommit() {
+        Maker maker = client.await(
+                client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
+        client.await(maker.make());
+        world.settle();
+
+        Instant start = world.now();
+        client.await(client.await(maker.make()).count(1));
+
+        assertThat(Duration.between(start, world.now()).toMillis()).isBetween(160L, 180L);
+    }
+
+    @Test
     void aReferenceWorksThoughItsLeaderIsLostJustAsItIsShown() {
         Maker maker = client.await(
                 client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));

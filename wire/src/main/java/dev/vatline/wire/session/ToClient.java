@@ -1,5 +1,6 @@
 package dev.vatline.wire.session;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
@@ -29,11 +30,17 @@ public sealed interface ToClient {
      */
     record Preview(long number, Event.Told told) implements ToClient {
         /**
-         * Only plain values can go ahead. A reference could be lost for good, and leave the client holding what its kernel does
-         * not. The saved rows must show that the client may have seen a failure, or an operator could retry its call.
+         * A plain value can go ahead, and so can one object, which the client can replace by the promise if that breaks. The
+         * saved rows must show that the client may have seen a failure, or an operator could retry its call.
          */
-        public static boolean canCarry(Outcome outcome) {
-            return outcome instanceof Outcome.Data && outcome.references().length == 0;
+        public static boolean canCarry(Event.Told told) {
+            return told.following() == 0
+                    && !told.isThroughOthers()
+                    && switch (told.outcome()) {
+                        case Outcome.Data data -> data.references().length == 0;
+                        case Outcome.Reference(long name) -> Names.kind(name) == Names.Kind.OBJECT;
+                        case Outcome.Failure _ -> false;
+                    };
         }
     }
 
@@ -110,9 +117,9 @@ public sealed interface ToClient {
     }
 
     private static Event.Told readPreviewed(Decoder in) {
-        if (Event.read(in) instanceof Event.Told told && told.following() == 0 && Preview.canCarry(told.outcome())) {
+        if (Event.read(in) instanceof Event.Told told && Preview.canCarry(told)) {
             return told;
         }
-        throw new MalformedException("only a plain value can be previewed");
+        throw new MalformedException("only a plain value or an object can be previewed");
     }
 }
