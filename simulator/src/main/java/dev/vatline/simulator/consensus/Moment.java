@@ -1,5 +1,6 @@
 package dev.vatline.simulator.consensus;
 
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.base.MalformedException;
@@ -23,7 +24,7 @@ public enum Moment {
 
     /** Whether a packet is that of {@link #PREVIEWED}. */
     public static boolean previewsReference(World world, Host to, byte[] packet) {
-        if (world.nodes().stream().anyMatch(node -> node.name().equals(to.nodeName()))) {
+        if (PeerMessage.isDatagram(packet) || world.nodes().stream().anyMatch(node -> node.name().equals(to.nodeName()))) {
             return false;
         }
         try {

@@ -1,5 +1,7 @@
 package dev.vatline.simulator.random;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.vatline.simulator.consensus.Moment;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
@@ -27,12 +29,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
 
     @Override
     public void strike() {
-        CompletableFuture<Host> previewer = new CompletableFuture<>();
-        world.network().tap((from, to, packet) -> {
-            if (!previewer.isDone() && !hasRank(from, rank) && Moment.previewsReference(world, to, packet)) {
-                previewer.complete(from);
-            }
-        });
+        CompletableFuture<Host> previewer = nextToPreview();
         CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
         boolean awaitsPreview = dice.nextInt(3) == 0;
         world.runUntil(awaitsPreview ? previewer::isDone : sender::isDone, PATIENCE);
@@ -45,7 +42,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         isolate();
     }
 
-    /** A client is shown a reference, whose batch is then lost. Its sender may be among the doomed. */
+    /** A client is shown a reference, whose batch is then lost. So is its sender. */
     private void losePreview(Host leader) {
         isolate();
         world.network().partition(List.of(leader), world.nodes().stream().map(SimulatedNode::host).filter(host -> !host.equals(leader)).toList());
@@ -94,6 +91,23 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
     @Override
     public Amendment.Abandon abandonment(Health health) {
         return new Amendment.Abandon(health.kernelsLostWith(node -> isDoomed(node.name())), "");
+    }
+
+    /** A survivor that shows a client a reference just after it has heard from a doomed kernel's node. */
+    private CompletableFuture<Host> nextToPreview() {
+        CompletableFuture<Host> previewer = new CompletableFuture<>();
+        Map<Host, Host> lastSenders = new HashMap<>();
+        world.network().tap((from, to, packet) -> {
+            if (previewer.isDone()) {
+                return;
+            }
+            if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.Relayed) {
+                lastSenders.put(to, from);
+            } else if (!hasRank(from, rank) && hasRank(lastSenders.getOrDefault(from, from), rank) && Moment.previewsReference(world, to, packet)) {
+                previewer.complete(from);
+            }
+        });
+        return previewer;
     }
 
     private CompletableFuture<Host> nextToSendEarly(Predicate<Host> counts) {

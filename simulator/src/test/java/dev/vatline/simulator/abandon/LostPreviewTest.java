@@ -1,5 +1,10 @@
 package dev.vatline.simulator.abandon;
 
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -134,6 +139,50 @@ class LostPreviewTest {
         loseTheLeaderAndTheSender();
 
         assertThat(site.failureOf(reader.read(shown))).isEqualTo(type).isNotEmpty();
+    }
+
+    /** With even seeds the sender survives, and every call must run. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void referencesThatAreShownUsedAndReleasedAtRandomKeepTheirOrder(int seed) {
+        var dice = new SplittableRandom(seed);
+        Book target = client.await(survivor.another());
+        client.await(lost.keep(target));
+        client.await(survivor.keep(target));
+        if (dice.nextBoolean()) {
+            client.release(target);
+        }
+        List<Promise<List<String>>> writes = new ArrayList<>();
+        for (int round = dice.nextInt(1, 4); round > 0; round--) {
+            List<Book> asked = Stream.generate(dice.nextInt(4) > 0 ? lost::kept : survivor::kept).limit(dice.nextInt(1, 4)).toList();
+            Book shown = asked.stream().map(client::await).toList().getLast();
+            for (int use = dice.nextInt(4); use > 0; use--) {
+                writes.add((dice.nextBoolean() ? shown : asked.getLast()).write("entry-" + writes.size()));
+                var _ = survivor.another().keep(dice.nextBoolean() ? shown : asked.getFirst());
+            }
+            switch (dice.nextInt(3)) {
+                case 0 -> client.release(shown);
+                case 1 -> asked.forEach(client::release);
+                default -> {}
+            }
+            world.run(Duration.ofMillis(dice.nextInt(60)));
+        }
+        if (seed % 2 == 0) {
+            loseTheLeader();
+        } else {
+            loseTheLeaderAndTheSender();
+        }
+
+        List<String> failures = writes.stream().map(site::failureOf).toList();
+        assertThat(failures).isSubsetOf(seed % 2 == 0 ? List.of("") : List.of("", "Abandoned", "Stranded"));
+        assertThat(client.await(survivor.writeKept("last")))
+                .filteredOn(entry -> !entry.equals("last"))
+                .isEqualTo(IntStream.range(0, writes.size()).filter(i -> failures.get(i).isEmpty()).mapToObj(i -> "entry-" + i).toList());
+        assertThat(client.await(client.await(survivor.kept()).write("after"))).endsWith("last", "after");
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 12);
     }
 
     private void loseTheLeader() {
