@@ -51,6 +51,7 @@ final class LeaderFinality implements Leadership {
     private final UndoRows rows;
     private final AheadRows ownRows;
     private final Causes causes;
+    private final Briefings briefings;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final ArrayDeque<Long> undoNumbers = new ArrayDeque<>();
     private final Set<Integer> receivers = new LinkedHashSet<>();
@@ -79,6 +80,7 @@ final class LeaderFinality implements Leadership {
         rows = new UndoRows(log.rows(), undoBytes);
         ownRows = new AheadRows(log.rows());
         causes = new Causes(fates, term);
+        briefings = new Briefings(log);
     }
 
     /** Whether a need can be added now. If not, the present batch must first be sealed. */
@@ -229,6 +231,7 @@ final class LeaderFinality implements Leadership {
     public void delegate(int releaser, byte[] packet, Runnable fallback) {
         Pending batch = open;
         long awaited = isCertain() || batch.needs.isEmpty() ? lastNeedyNumber : lastNumber + 1;
+        briefings.delegated(releaser);
         log.delegate(releaser, new Briefing.Delegated(term, finalThrough, awaited, packet).encode(), () -> {
             if (batch.isFinal) {
                 fallback.run();
@@ -327,9 +330,8 @@ final class LeaderFinality implements Leadership {
             }
         }
         if (isNumbered || hasRemoved) {
-            byte[] briefing =
-                    new Briefing.Stored(term, finalThrough, batch.number, batch.needs, batch.receivers).encode();
-            releasers().forEach(follower -> log.delegate(follower, briefing, () -> {}));
+            var stored = new Briefing.Stored(term, finalThrough, batch.number, List.copyOf(batch.needs), batch.receivers);
+            briefings.add(stored, isCertain, releasers(), loop.steadyMillis());
         }
         if (!isCertain) {
             rows.record();
