@@ -57,6 +57,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Regions](regions.md) | Letting a commit travel with its packets, previews and loss |
 | [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |
 | [Running ahead and the map](running-ahead-and-the-map.md) | Why a kernel that ran ahead must wait for the map, and why that is off by default |
+| [Making running ahead pay](running-ahead-that-pays.md) | What it gains and costs, and when it stops |
+| [Previewing references](previewing-references.md) | Showing a reference before its commit, and why a keyed result must wait |
 
 ## Nodes and the network
 

@@ -5,7 +5,7 @@ again inside another result. The session then sent nothing after its next new co
 
 **Cause.** The client counts a previewed outcome's references once, and matches that with one later event. A promise that comes again has two.
 
-**Fix.** The kernel sends no preview of an outcome with references if the promise is shared. Only such a promise can come again. Since [a later bug](bug-preview-outlived-its-sender.md), it previews no references at all.
+**Fix.** The kernel sends no preview of an outcome with references if the promise is shared. Only such a promise can come again. Since [a later bug](bug-preview-outlived-its-sender.md), the client uses no preview of a shared promise.
 
 **Cost.** Under `spread`, those outcomes and the previews behind them wait for the commit.
 

@@ -35,7 +35,7 @@ such a need as final, after a majority has confirmed it. A serving leader that w
 ## When it stops by itself
 
 A leader sends early only while both followers keep up, its log is not strained, losses are not frequent, no replica's syncs average over 10 ms, and its own oldest batch
-is no more than 50 ms later than usual. The last two stop it for a second. The rule for disks came from the simulator: without it, one slow disk raised the median of `far` from 546 to 781 ms.
+is no more than 50 ms later than usual. The last two stopped it for a second, and were [later loosened](running-ahead-that-pays.md). The rule for disks came from the simulator: without it, one slow disk raised the median of `far` from 546 to 781 ms.
 
 ## Measured
 
