@@ -148,9 +148,17 @@ final class KernelChoice {
         hint = address;
     }
 
-    /** The kernel's holders in turn. After each round, one other node, which may know that the kernel has moved. */
-    Address next() {
-        Address hinted = hint;
+    FoundLeaders.Key key() {
+        return new FoundLeaders.Key(fingerprint, kernel);
+    }
+
+    /**
+     * The kernel's holders in turn. After each round, one other node, which may know that the kernel has moved.
+     *
+     * @param found where another session is being served, which comes first
+     */
+    Address next(@Nullable Address found) {
+        Address hinted = hint == null ? found : hint;
         hint = null;
         if (hinted != null) {
             return hinted;

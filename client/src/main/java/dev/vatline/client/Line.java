@@ -46,6 +46,7 @@ final class Line implements Connection.Listener {
     private final ClientOptions options;
     private final KernelChoice route;
     private final Owner owner;
+    private final FoundLeaders found;
     private final Pulse pulse = new Pulse();
 
     /** The first addresses whose certificates were refused. Once that is all of them, waiting will not help. */
@@ -76,13 +77,14 @@ final class Line implements Connection.Listener {
         this.options = options;
         this.route = route;
         this.owner = owner;
+        found = FoundLeaders.of(environment.dialer());
         this.address = options.addresses().getFirst();
     }
 
     /** Drops the connection, if there is one, and tries the next node. */
     void dial() {
         hangUp();
-        address = route.next();
+        address = route.next(found.get(route.key()));
         pulse.dialled();
         owner.dialling();
         connection = connect(address, this);
@@ -229,6 +231,9 @@ final class Line implements Connection.Listener {
     private void handle(FromNode message) {
         switch (message) {
             case FromNode.Packet(byte[] bytes) -> {
+                if (!isServed) {
+ found.served(route.key(), address);
+}
                 failures = 0;
                 isServed = true;
                 strangers.clear();
@@ -315,6 +320,7 @@ final class Line implements Connection.Listener {
     private void lost(String reason) {
         trouble = address + ": " + reason;
         LOG.debug("Lost the connection to {}", trouble);
+        found.lost(route.key(), address);
         boolean isInCrowd = isServed && pulse.crowdNanos() > 0;
         hangUp();
         givesWay = isInCrowd;
