@@ -35,4 +35,5 @@ At the peak load, in three alternate runs on a crowded machine, the chain's p99 
 | Preview them, and let a repeat get `Abandoned` or `KeyLost` | A key would have two answers. |
 | The follower in the third region keeps the committed packet, and says so | It saves 40 of the 80 ms. It must keep every earlier frame of every link too, outside its log. |
 
-**Tests.** `LostPreviewTest` plays each row, and uses and releases such references at random. The random runs aim faults at the moment of such a preview.
+**Tests.** `LostPreviewTest` plays each row, and uses and releases such references at random. The random runs aim faults at the moment of such a preview, and so meet the second row.
+I also aimed `sim --abandon --spread` at it, and took that out, since none of 700 runs reached the third.

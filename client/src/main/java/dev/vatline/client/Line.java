@@ -232,8 +232,8 @@ final class Line implements Connection.Listener {
         switch (message) {
             case FromNode.Packet(byte[] bytes) -> {
                 if (!isServed) {
- found.served(route.key(), address);
-}
+                    found.served(route.key(), address);
+                }
                 failures = 0;
                 isServed = true;
                 strangers.clear();

@@ -40,7 +40,8 @@ final class PreviewedReferences {
         }
 
         private Value onPromise(Value value) {
-            long[] names = Arrays.stream(value.references()).map(this::onPromise).toArray();
+            long[] names =
+                    Arrays.stream(value.references()).map(this::onPromise).toArray();
             return Arrays.equals(names, value.references()) ? value : value.withReferences(names);
         }
 

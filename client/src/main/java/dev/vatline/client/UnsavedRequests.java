@@ -1,7 +1,5 @@
 package dev.vatline.client;
 
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -10,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered requests that are not yet saved. Each new connection gets all of them again, in order. */
@@ -92,8 +92,11 @@ final class UnsavedRequests {
         for (int i = unsent.size(); i > 0; i--) {
             Entry entry = unsent.remove();
             FromClient.Request old = entry.request;
-            List<Act> acts = old.sequence() < first ? old.acts() : old.acts().stream().map(change).toList();
-            unsent.add(new Entry(new FromClient.Request(old.sequence(), acts, old.once(), old.trace()), entry.bytes, entry.fate));
+            List<Act> acts = old.sequence() < first
+                    ? old.acts()
+                    : old.acts().stream().map(change).toList();
+            unsent.add(new Entry(
+                    new FromClient.Request(old.sequence(), acts, old.once(), old.trace()), entry.bytes, entry.fate));
         }
     }
 

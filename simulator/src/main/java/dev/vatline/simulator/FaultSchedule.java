@@ -102,8 +102,11 @@ public final class FaultSchedule {
         network.tap((from, to, packet) -> {
             PeerMessage sent = PeerMessage.isDatagram(packet) ? PeerMessage.decode(packet) : null;
             if (Moment.previewsReference(world, to, packet)) {
-                world.node(from.nodeName()).drivers().forEach(led -> strikeSoon(chance, Moment.PREVIEWED, led.id(), from, from));
-            } else if (sent instanceof PeerMessage.LinkPacket link && link.earlyBatch() != PeerMessage.LinkPacket.FINAL) {
+                world.node(from.nodeName())
+                        .drivers()
+                        .forEach(led -> strikeSoon(chance, Moment.PREVIEWED, led.id(), from, from));
+            } else if (sent instanceof PeerMessage.LinkPacket link
+                    && link.earlyBatch() != PeerMessage.LinkPacket.FINAL) {
                 finality.sent(link);
                 strikeSoon(chance / 10, Moment.RAN_AHEAD, link.from(), from, to);
             } else if (sent instanceof PeerMessage.Notice notice) {

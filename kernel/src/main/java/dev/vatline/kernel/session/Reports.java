@@ -165,7 +165,7 @@ public final class Reports {
             if (pressure.wantsPreviews()
                     && events.get(session, number) instanceof Event.Told told
                     && ToClient.Preview.canCarry(told)
- && told.sizeBytes() <= OWN_BYTES) {
+                    && told.sizeBytes() <= OWN_BYTES) {
                 previews.add(new ToClient.Preview(number, told));
             }
         }

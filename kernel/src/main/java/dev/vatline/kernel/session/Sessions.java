@@ -1,6 +1,5 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -13,6 +12,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
@@ -286,7 +286,8 @@ public final class Sessions {
         return answer != null
                 && answer.promise() == promise
                 && answer.answer().outcome().equals(outcome)
-                && !(outcome instanceof Outcome.Reference(long object) && aliases.of(Names.maker(object)) == store.kernel());
+                && !(outcome instanceof Outcome.Reference(long object)
+                        && aliases.of(Names.maker(object)) == store.kernel());
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

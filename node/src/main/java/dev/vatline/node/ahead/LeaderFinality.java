@@ -330,7 +330,8 @@ final class LeaderFinality implements Leadership {
             }
         }
         if (isNumbered || hasRemoved) {
-            var stored = new Briefing.Stored(term, finalThrough, batch.number, List.copyOf(batch.needs), batch.receivers);
+            var stored =
+                    new Briefing.Stored(term, finalThrough, batch.number, List.copyOf(batch.needs), batch.receivers);
             briefings.add(stored, isCertain, releasers(), loop.steadyMillis());
         }
         if (!isCertain) {

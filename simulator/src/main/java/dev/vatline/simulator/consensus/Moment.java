@@ -1,9 +1,9 @@
 package dev.vatline.simulator.consensus;
 
+import dev.vatline.base.MalformedException;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
-import dev.vatline.base.MalformedException;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.ToClient;
 
@@ -24,12 +24,14 @@ public enum Moment {
 
     /** Whether a packet is that of {@link #PREVIEWED}. */
     public static boolean previewsReference(World world, Host to, byte[] packet) {
-        if (PeerMessage.isDatagram(packet) || world.nodes().stream().anyMatch(node -> node.name().equals(to.nodeName()))) {
+        if (PeerMessage.isDatagram(packet)
+                || world.nodes().stream().anyMatch(node -> node.name().equals(to.nodeName()))) {
             return false;
         }
         try {
             return ToClient.decode(packet).stream()
-                    .anyMatch(it -> it instanceof ToClient.Preview preview && preview.told().outcome() instanceof Outcome.Reference);
+                    .anyMatch(it -> it instanceof ToClient.Preview preview
+                            && preview.told().outcome() instanceof Outcome.Reference);
         } catch (MalformedException _) {
             return false; // A handshake, or a part of a large value.
         }

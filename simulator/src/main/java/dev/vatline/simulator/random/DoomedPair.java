@@ -1,8 +1,5 @@
 package dev.vatline.simulator.random;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.vatline.simulator.consensus.Moment;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
@@ -27,33 +24,15 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         return "pair-" + rank;
     }
 
-    @Override
-    public void strike() {
-        CompletableFuture<Host> previewer = nextToPreview();
-        CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
-        boolean awaitsPreview = dice.nextInt(3) == 0;
-        world.runUntil(awaitsPreview ? previewer::isDone : sender::isDone, PATIENCE);
-        if (awaitsPreview && previewer.isDone()) {
-            losePreview(previewer.join());
-        } else {
-            loseEarlyBatch(sender.getNow(hosts(this::isDoomed).getFirst()));
-        }
-        world.heal();
-        isolate();
-    }
-
-    /** A client is shown a reference, whose batch is then lost. So is its sender. */
-    private void losePreview(Host leader) {
-        isolate();
-        world.network().partition(List.of(leader), world.nodes().stream().map(SimulatedNode::host).filter(host -> !host.equals(leader)).toList());
-        world.run(PATIENCE.dividedBy(2));
-    }
-
     /**
      * A leader sends a batch early, which then mostly never reaches its followers. The doomed kernels are cut off from the
      * others, and often from the map, and have some seconds to elect leaders and go on.
      */
-    private void loseEarlyBatch(Host leader) {
+    @Override
+    public void strike() {
+        CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
+        world.runUntil(sender::isDone, PATIENCE);
+        Host leader = sender.getNow(hosts(this::isDoomed).getFirst());
         List<Cut> cuts = new ArrayList<>();
         if (dice.nextInt(4) > 0) {
             cuts.add(world.network()
@@ -91,23 +70,6 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
     @Override
     public Amendment.Abandon abandonment(Health health) {
         return new Amendment.Abandon(health.kernelsLostWith(node -> isDoomed(node.name())), "");
-    }
-
-    /** A survivor that shows a client a reference just after it has heard from a doomed kernel's node. */
-    private CompletableFuture<Host> nextToPreview() {
-        CompletableFuture<Host> previewer = new CompletableFuture<>();
-        Map<Host, Host> lastSenders = new HashMap<>();
-        world.network().tap((from, to, packet) -> {
-            if (previewer.isDone()) {
-                return;
-            }
-            if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.Relayed) {
-                lastSenders.put(to, from);
-            } else if (!hasRank(from, rank) && hasRank(lastSenders.getOrDefault(from, from), rank) && Moment.previewsReference(world, to, packet)) {
-                previewer.complete(from);
-            }
-        });
-        return previewer;
     }
 
     private CompletableFuture<Host> nextToSendEarly(Predicate<Host> counts) {

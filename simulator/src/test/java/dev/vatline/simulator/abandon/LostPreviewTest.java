@@ -1,10 +1,5 @@
 package dev.vatline.simulator.abandon;
 
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -17,9 +12,14 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Just as a client is shown a result, its kernel's leader is lost with all that it has yet to commit. So is the result's sender. */
 class LostPreviewTest {
@@ -49,8 +49,8 @@ class LostPreviewTest {
     private final Reader reader = client.await(
             client.create("reader", Reader.class, Blueprint.of(Clerk.class).onKernel(3)));
 
-    private final Book survivor = client.await(
-            client.create("survivor", Book.class, Blueprint.of(Site.Ledger.class).onKernel(3)));
+    private final Book survivor = client.await(client.create(
+            "survivor", Book.class, Blueprint.of(Site.Ledger.class).onKernel(3)));
 
     LostPreviewTest() {
         world.settle();
@@ -88,7 +88,9 @@ class LostPreviewTest {
         loseTheLeaderAndTheSender();
 
         assertThat(site.failureOf(shown.write("refused"))).isEqualTo("Abandoned");
-        assertThat(client.await(client.await(client.lookup("survivor", Book.class)).write("later"))).containsExactly("later");
+        assertThat(client.await(
+                        client.await(client.lookup("survivor", Book.class)).write("later")))
+                .containsExactly("later");
     }
 
     @Test
@@ -154,7 +156,9 @@ class LostPreviewTest {
         }
         List<Promise<List<String>>> writes = new ArrayList<>();
         for (int round = dice.nextInt(1, 4); round > 0; round--) {
-            List<Book> asked = Stream.generate(dice.nextInt(4) > 0 ? lost::kept : survivor::kept).limit(dice.nextInt(1, 4)).toList();
+            List<Book> asked = Stream.generate(dice.nextInt(4) > 0 ? lost::kept : survivor::kept)
+                    .limit(dice.nextInt(1, 4))
+                    .toList();
             Book shown = asked.stream().map(client::await).toList().getLast();
             for (int use = dice.nextInt(4); use > 0; use--) {
                 writes.add((dice.nextBoolean() ? shown : asked.getLast()).write("entry-" + writes.size()));
@@ -177,7 +181,10 @@ class LostPreviewTest {
         assertThat(failures).isSubsetOf(seed % 2 == 0 ? List.of("") : List.of("", "Abandoned", "Stranded"));
         assertThat(client.await(survivor.writeKept("last")))
                 .filteredOn(entry -> !entry.equals("last"))
-                .isEqualTo(IntStream.range(0, writes.size()).filter(i -> failures.get(i).isEmpty()).mapToObj(i -> "entry-" + i).toList());
+                .isEqualTo(IntStream.range(0, writes.size())
+                        .filter(i -> failures.get(i).isEmpty())
+                        .mapToObj(i -> "entry-" + i)
+                        .toList());
         assertThat(client.await(client.await(survivor.kept()).write("after"))).endsWith("last", "after");
     }
 

@@ -1,10 +1,10 @@
 package dev.vatline.wire.session;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 
