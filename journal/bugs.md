@@ -95,6 +95,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A placed vat moved with no `--force` once its shard had been abandoned](bug-placement-lost-with-its-shard.md)
 - [A preview that was let go and came again wedged its session](bug-preview-shown-twice.md)
 - [A result that a client was shown early could settle a second way](bug-preview-outlived-its-sender.md)
+- [A later request with the same key could run in place of the first](bug-later-request-took-the-key.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](bug-lost-history-of-a-program.md)
 - [A promise retired early when a move's source was lost](bug-count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](bug-frame-storm-during-a-merge.md)
