@@ -84,11 +84,16 @@ class RandomRunsTest {
         LongStream.range(0, SEEDS / 400)
                 .parallel()
                 .mapToObj(seed -> Plan.of(seed).inFineWeather())
-                .forEach(plan -> passed(plan.with(plan.temperament().withPace(200, 100))));
+                .forEach(plan -> passed(
+                        plan,
+                        RandomRun.withUnpacedLinks(plan.with(plan.temperament().withPace(200, 100)))));
     }
 
     private static RandomRun passed(Plan plan) {
-        RandomRun run = RandomRun.of(plan);
+        return passed(plan, RandomRun.of(plan));
+    }
+
+    private static RandomRun passed(Plan plan, RandomRun run) {
         if (run.failure().isPresent()) {
             fail("Seed %d fails. Survey shrinks it and tells the whole story.%n%s", plan.seed(), run);
         }

@@ -36,11 +36,17 @@ public final class RandomRun {
 
     private Punctuality.Report punctuality;
 
-    private RandomRun(Plan plan, int cachedRows) {
+    private RandomRun(Plan plan, int cachedRows, int chunkBytes) {
         this.plan = plan;
         Settings settings = Settings.DEFAULT;
         settings = new Settings(
-                cachedRows, settings.lazyMillis(), settings.resendMillis(), HOUR_MILLIS, 2 * HOUR_MILLIS, HOUR_MILLIS);
+                        cachedRows,
+                        settings.lazyMillis(),
+                        settings.resendMillis(),
+                        HOUR_MILLIS,
+                        2 * HOUR_MILLIS,
+                        HOUR_MILLIS)
+                .withChunkBytes(chunkBytes);
         if (plan.weather().contains(Weather.CUTS)) {
             settings = settings.with(new Caps(500, 1500, plan.seed() % 2 == 0 ? 1500 : Long.MAX_VALUE, 20_000, 1000));
             journal.add("operator", 0, List.of(new Event.MayBePaced(), new Event.MayBeCut("was cut")));
@@ -68,7 +74,15 @@ public final class RandomRun {
     }
 
     public static RandomRun of(Plan plan, int cachedRows) {
-        RandomRun run = new RandomRun(plan, cachedRows);
+        return played(new RandomRun(plan, cachedRows, Settings.DEFAULT.chunkBytes()));
+    }
+
+    /** The check of times assumes links with one fixed delay. Usual ones spread a burst of hundreds of calls over some milliseconds. */
+    public static RandomRun withUnpacedLinks(Plan plan) {
+        return played(new RandomRun(plan, 1000, 32 * Settings.DEFAULT.chunkBytes()));
+    }
+
+    private static RandomRun played(RandomRun run) {
         try {
             run.play();
         } catch (Verdict verdict) {
