@@ -15,8 +15,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The unresolved promises that have waited longest, or have the most queued behind them. */
-public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKernels) {
+/**
+ * The unresolved promises that have waited longest, or have the most queued behind them.
+ *
+ * @param isEstimate whether there were so many that only the {@linkplain Query.Sieve#EARLIEST earliest} were compared
+ */
+public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKernels, boolean isEstimate) {
     public static final int MOST = 10_000;
 
     /**
@@ -33,7 +37,6 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
             String waitsFor,
             @Nullable String holder) {}
 
-    /** Each kernel ranks its own rows, so only {@code limit} of each page cross the network. */
     public static Promises list(Probe probe, Query.Sieve order, int limit) {
         if (limit < 1 || limit > MOST) {
             throw new IllegalArgumentException("the limit must be from 1 to " + MOST);
@@ -42,20 +45,13 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
         List<Range> ranges = order == Query.Sieve.OLDEST
                 ? List.of(Range.all(Space.PLACES), Range.all(Space.ENTRIES))
                 : List.of(Range.all(Space.PLACES));
-        Query query = Query.of(order, Names.NONE, ranges).atMost(limit).withValues(0);
-        List<Found<Fact>> candidates = new ArrayList<>();
-        probe.forEach(probe.everywhere(query), Fact.class, (kernel, fact) -> {
-            candidates.add(new Found<>(kernel, fact));
-            if (candidates.size() > 2 * limit) {
-                candidates.retainAll(Set.copyOf(Ranking.best(candidates, Found::fact, query)));
-            }
-        });
-        List<Found<Fact>> ranked = Ranking.best(candidates, Found::fact, query);
+        boolean skims = order == Query.Sieve.OLDEST && probe.total(census -> census.places() + census.promiseHandles()) > probe.manyRows();
+ List<Found<Fact>> ranked = probe.rank(Query.of(skims ? Query.Sieve.EARLIEST : order, Names.NONE, ranges).atMost(limit).withValues(0));
         Map<Long, Fact> details = details(probe, ranked);
         return new Promises(
                 ranked.stream().map(found -> row(probe, found, details)).toList(),
                 probe.rowsRead(),
-                probe.silentKernels());
+                probe.silentKernels(), skims);
     }
 
     /** The places and holders of the entries that were chosen, by name. */

@@ -1,5 +1,7 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.kernel.examine.Ranking;
+import java.util.function.Function;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Vats and clients' sessions, with how busy they are, what they have saved and what waits for them, and the latest moves. */
 public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<Integer> silentKernels) {
     private static final int MOST_VATS = 2_000_000;
+private static final int MOST_RANKED = 1_000;
 
     /** Which come first. */
     public enum Order {
@@ -136,8 +139,10 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
     public static VatSizes list(Probe probe, String prefix, Order order, int limit, Counting counting) {
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
-        Map<Integer, Query> named =
-                probe.everywhere(Query.of(Range.all(Space.VATS)).named(prefix));
+        long all = probe.total(census -> census.vats() + census.sessions());
+ boolean skims = all > probe.manyRows() && prefix.isEmpty() && counting != Counting.EXACT && limit <= MOST_RANKED;
+ Function<Space, List<Range>> rows = skims ? rowsOf(foremost(probe, order, limit)) : space -> List.of(Range.all(space));
+ Map<Integer, Query> named = probe.everywhere(Query.of(rows.apply(Space.VATS)).named(prefix));
         Runnable search = () -> probe.forEach(named, Fact.Hosted.class, (kernel, vat) -> {
             if (!Names.isSystemVat(vat.id())) {
                 Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
@@ -152,11 +157,11 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
         // This comes first, since a kernel at which a vat takes long to arrive then counts as silent.
         search.run();
         Rereading.run(probe, search);
-        add(probe, kernels, sums, Query.Sieve.ALL, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
+        add(probe, kernels, sums, rows, Query.Sieve.ALL, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
         if (counting == Counting.COUNTERS) {
-            add(probe, kernels, sums, Query.Sieve.ALL, Space.SAVED_SIZES);
+            add(probe, kernels, sums, rows, Query.Sieve.ALL, Space.SAVED_SIZES);
         } else if (counting == Counting.EXACT) {
-            add(probe, kernels, sums, Query.Sieve.TOTALS, SavedSizes.SPACES.toArray(Space[]::new));
+            add(probe, kernels, sums, rows, Query.Sieve.TOTALS, SavedSizes.SPACES.toArray(Space[]::new));
         }
         Comparator<Row> byName =
                 Comparator.comparing(Row::isClient).thenComparing(Row::name).thenComparing(Row::id);
@@ -176,15 +181,38 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
                         .sorted(first.thenComparing(byName))
                         .limit(limit)
                         .toList(),
-                sums.size(),
-                probe.moves(),
+                skims ? all : sums.size(), probe.moves(),
                 probe.silentKernels());
     }
 
-    private static void add(
-            Probe probe, Set<Integer> kernels, Map<Long, Sums> sums, Query.Sieve sieve, Space... spaces) {
+    /** Has the kernels rank their own vats. A backlog has several parts, and each is ranked by itself. */
+ private static List<Long> foremost(Probe probe, Order order, int limit) {
+ Query.Sieve sieve = switch (order) {
+ case NAME -> Query.Sieve.FIRST_NAMED;
+ case SIZE, BACKLOG -> Query.Sieve.FULLEST;
+ case CALLS -> Query.Sieve.MOST_CALLED;
+ case CPU -> Query.Sieve.BUSIEST;
+ };
+ Stream<Space> spaces = switch (order) {
+ case SIZE -> Stream.of(Space.SAVED_SIZES);
+ case BACKLOG -> Stream.of(Space.VATS, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
+ case NAME, CALLS, CPU -> Stream.of(Space.VATS);
+ };
+ return spaces.map(space -> Query.of(sieve, Names.NONE, List.of(Range.all(space))).atMost(limit))
+ .flatMap(query -> probe.rank(query).stream())
+ .map(found -> Ranking.name(found.fact()))
+ .distinct()
+ .toList();
+ }
+
+ private static Function<Space, List<Range>> rowsOf(List<Long> vats) {
+ return space -> vats.stream().map(vat -> Range.under(space, vat)).toList();
+ }
+
+ private static void add(
+            Probe probe, Set<Integer> kernels, Map<Long, Sums> sums, Function<Space, List<Range>> rows, Query.Sieve sieve, Space... spaces) {
         Query query =
-                Query.of(sieve, Names.NONE, Stream.of(spaces).map(Range::all).toList());
+                Query.of(sieve, Names.NONE, Stream.of(spaces).map(rows).flatMap(List::stream).toList());
         probe.forEach(Probe.inEach(kernels, _ -> query), Fact.OfVat.class, (kernel, fact) -> {
             Sums own = sums.get(fact.vat());
             // During a move, another kernel has a copy of a vat's rows.

@@ -67,4 +67,7 @@ interface Desk extends Remote {
 
     /** Makes promises that stay unresolved. */
     void hoard(int promises);
+
+/** As {@link #hoard}, with a step that waits for each. */
+void hoardSteps(int steps);
 }
