@@ -80,4 +80,23 @@ In a simulated cluster of 600 nodes in three regions, with one node paused, `why
 (`ManyKernelsTest` with `-Dvatline.nodes=600`). Finding a result that has no place, or breaking a result, means searching for
 its call, and can take a read of the queue that it is in.
 
+## Ten times the rows
+
+With 30 million promises, `promises` did not end in 75 s, and `why` read ten million steps to learn that a resolver was in a table. `vats` sent every vat's row to the command twice.
+
+| Option | Verdict |
+|---|---|
+| Each kernel keeps its oldest promises and busiest vats | It taxes every call, and a new leader would have to scan. |
+| **Skip the rest of a c-list** | Chosen for `promises`. Rows are in the order of their names, and a kernel's names rise with time. Clients draw names in blocks, so the list says that it is an estimate. |
+| **Rank in the kernels, and then read the few** | Chosen for `vats`. It still reads a row for each vat, but sends almost none. |
+| **Start beside the resolver, and give up** | Chosen for `why`. Taking "not found yet" for "in a table" would be a wrong answer. |
+
+| Seconds, with the command's start | Before | After |
+|---|---|---|
+| `promises`, 30 million in three vats, one replica | Over 75, twice | 1.4, 1.5 |
+| `why`, the same | 22.1, 21.6 | 2.4, 2.0 |
+| `vats`, a million, three replicas | 16.5 | 3.0, 2.4 |
+
+Three nodes shared four cores of a busy machine, and the runs did not alternate. The 16.5 is the old way in the new build, which a limit of 1,001 chooses. Promises that are spread over many vats were not timed: each such vat costs up to 20 rows.
+
 The commands only print. `dev.vatline.node.diagnosis` does the gathering, and returns plain records.

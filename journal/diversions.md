@@ -55,8 +55,13 @@ A log takes no diversion within a region, since it commits with its third replic
 The real runs are single ones, on four crowded cores.
 
 Among 1,002 simulated nodes, the staggered restart now makes 21 dials a node. Cutting off the region of the map's leader for 30 s makes 18, where 600 nodes made 500.
-Among 300, over half of those repeated an attempt that got no answer.
-Trying less often would find the heal later.
+That is 18 among 150 nodes too, so it does not grow. The aim was five, and each part of the rest buys something:
+
+| Dials a node, among 150 | For | Without them |
+|---|---|---|
+| 8.1 | Looking for a way round the cut, and passing such echoes on | Calls would wait for the heal where a way exists. |
+| 5.1 | The keepers, mostly again after an attempt got no answer | The heal would be found later. |
+| 3.6 | Asking other nodes for a newer map | A revocation would spread more slowly. |
 
 **Costs.** More echoes wait in a cut region's connections. In `sim cut --nodes 120 --slowness 1.25`, the first second after the heal had 220,000 packets against 164,000, and two seeds recovered in 29 and 19 s against
 28 and 28. A starved node can also answer the wrong echo first: 18 overloaded nodes on four cores opened 266 needless diversions in 150 s, nearly all before the load began. The old code's were not counted.

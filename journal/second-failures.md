@@ -95,16 +95,17 @@ The table's last two rows show that a hole as deep as those could escape that ma
 
 ## What was run
 
-The aim was 100,000 fresh random runs, and 44,324 were made. None failed, but for the two above. Only 14,024 ran after notes had been turned off by default. After their removal, each of the first two storms passed 5,000 more.
+The first two designs had 44,324 random runs between them. Single decisions then had 103,000 fresh ones, and none lost a commit or stalled.
 
 | Kind | Runs |
 |---|---|
-| `SecondFailureStorm` | 19,000 |
-| `GateStorm` | 13,000 |
-| `Storm` | 2,000 |
-| `vatline sim`; with `--abandon --spread` | 300; 24 |
+| `SecondFailureStorm`, in which the keepers also forget | 70,000 |
+| `GateStorm` | 30,000 |
+| `Storm` | 3,000 |
 
-Nine real nodes on four busy cores met nine second failures under load, seven of them with notes. None needed an override or lost anything, and each kernel had a leader within nine seconds of its node's start.
+Those ran before leaders dropped the reserves of silent keepers. After that change and its fix, FINAL.
+
+Nine real nodes on four busy cores passed two runs of two minutes, with one second failure after another under load. None needed an override or lost anything, and each kernel had a leader within ten seconds of its node's start.
 
 ## What still waits
 

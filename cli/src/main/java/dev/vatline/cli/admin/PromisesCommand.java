@@ -22,14 +22,17 @@ public final class PromisesCommand extends Diagnosis<Promises> {
     @Option(names = "--limit", paramLabel = "N", converter = Limit.class, description = "How many to show.")
     private int limit = 20;
 
- // Compares every promise's age. Off, since that takes minutes at 30,000,000. Turn it on if the list must be exact.
- // See journal/diagnosis.md.
- @Option(names = "--exact", description = "Read every promise, however many there are.")
- private boolean exact;
+    // Compares every promise's age. Off, since that took over 75 s at 30,000,000. Turn it on if the list must be exact.
+    // See journal/diagnosis.md.
+    @Option(names = "--exact", description = "Read every promise, however many there are.")
+    private boolean exact;
 
     @Override
     Promises gather(Probe probe) {
-        return Promises.list(exact ? probe.takingAsMany(Probe.ALL_ROWS) : probe, largest ? Query.Sieve.LARGEST : Query.Sieve.OLDEST, limit);
+        return Promises.list(
+                exact ? probe.takingAsMany(Probe.ALL_ROWS) : probe,
+                largest ? Query.Sieve.LARGEST : Query.Sieve.OLDEST,
+                limit);
     }
 
     @Override
@@ -46,9 +49,9 @@ public final class PromisesCommand extends Diagnosis<Promises> {
                     row.holder());
         }
         System.out.print(list.promises().isEmpty() ? "No promise is waiting." + System.lineSeparator() : columns);
-if (list.isEstimate()) {
- say("There are many, so only each holder's first promises were compared. Use --exact to read them all.");
-}
+        if (list.isEstimate()) {
+            say("There are many, so only each holder's first promises were compared. Use --exact to read them all.");
+        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import picocli.CommandLine.Option;
 import dev.vatline.base.Names;
 import dev.vatline.cli.Json;
 import dev.vatline.node.diagnosis.Explanation;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -52,12 +52,12 @@ public final class WhyCommand extends Diagnosis<Record> {
             description = "A promise's name, such as p3.1207, or a vat, a table and a key.")
     private List<String> words = new ArrayList<>();
 
-    // Finds the step that keeps a resolver in a vat of any size. Off, since that took 30 s among 10,000,000 steps. Turn
- // it on when the answer asks for it. See journal/diagnosis.md.
- @Option(names = "--exact", description = "Search all of a vat's steps, however many there are.")
- private boolean exact;
+    // Finds the step that keeps a resolver in a vat of any size. Off, since that took 22 s among 10,000,000 steps. Turn
+    // it on when the answer asks for it. See journal/diagnosis.md.
+    @Option(names = "--exact", description = "Search all of a vat's steps, however many there are.")
+    private boolean exact;
 
- private long promise;
+    private long promise;
 
     @Override
     void checkArguments() {
@@ -74,7 +74,7 @@ public final class WhyCommand extends Diagnosis<Record> {
 
     @Override
     Record gather(Probe usual) {
- Probe probe = exact ? usual.takingAsMany(Probe.ALL_ROWS) : usual;
+        Probe probe = exact ? usual.takingAsMany(Probe.ALL_ROWS) : usual;
         return words.size() < 3
                 ? Why.explain(probe, promise)
                 : RowWaits.explain(probe, words.get(0), words.get(1), words.subList(2, words.size()));

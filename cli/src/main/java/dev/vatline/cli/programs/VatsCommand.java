@@ -8,6 +8,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.cli.admin.Columns;
+import dev.vatline.cli.admin.Meter;
 import dev.vatline.cli.admin.VatSizesCommand;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
@@ -90,12 +91,14 @@ public final class VatsCommand extends VatSizesCommand {
         @Override
         void run(Client client) {
             List<Directory.Entry> vats = new ArrayList<>();
+            Meter meter = new Meter(2);
             List<Directory.Entry> page;
             do {
                 page = await(
                         client,
                         client.list(prefix, vats.isEmpty() ? "" : vats.getLast().name(), PAGE));
                 vats.addAll(page);
+                meter.show(() -> "Listed " + vats.size() + " vats so far.");
             } while (page.size() == PAGE);
             Columns table = new Columns("NAME", "PROGRAM", "CLASS", "KERNEL", "REGION");
             vats.forEach(vat -> table.add(vat.name(), vat.program(), vat.className(), vat.kernel(), vat.region()));

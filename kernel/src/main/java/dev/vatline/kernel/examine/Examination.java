@@ -46,10 +46,10 @@ public final class Examination {
     private int ranges;
     private long readBytes;
 
- /** The key after the run that is being read: the names of one maker, in one c-list or among the places. */
- private byte[] runEnd = {};
+    /** The key after the run that is being read: the names of one maker, in one c-list or among the places. */
+    private byte[] runEnd = {};
 
- private int waitingInRun;
+    private int waitingInRun;
 
     private Examination(Store store, Reader reader, Query query) {
         this.store = store;
@@ -99,27 +99,27 @@ public final class Examination {
                 return key;
             }
             int before = facts.size();
- read(range, key);
- if (query.sieve() == Query.Sieve.EARLIEST && facts.size() > before && endsRun(facts.getLast())) {
- return runEnd;
- }
- }
+            read(range, key);
+            if (query.sieve() == Query.Sieve.EARLIEST && facts.size() > before && endsRun(facts.getLast())) {
+                return runEnd;
+            }
+        }
         return keys.size() < wanted ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
     }
 
     /** Counts a fact, and returns whether its run has now given as many waiting promises as are wanted. */
- private boolean endsRun(Fact fact) {
- if (!Ranking.isWaiting(fact)) {
- return false;
- }
- long nextMakers = Names.of(Names.maker(Ranking.name(fact)) + 1, 0, Names.Kind.RECORD);
- byte[] end = fact instanceof Fact.Holding entry ? Range.key(entry.holder(), nextMakers) : Range.key(nextMakers);
- waitingInRun = Arrays.equals(end, runEnd) ? waitingInRun + 1 : 1;
- runEnd = end;
- return waitingInRun >= query.limit();
- }
+    private boolean endsRun(Fact fact) {
+        if (!Ranking.isWaiting(fact)) {
+            return false;
+        }
+        long nextMakers = Names.of(Names.maker(Ranking.name(fact)) + 1, 0, Names.Kind.RECORD);
+        byte[] end = fact instanceof Fact.Holding entry ? Range.key(entry.holder(), nextMakers) : Range.key(nextMakers);
+        waitingInRun = Arrays.equals(end, runEnd) ? waitingInRun + 1 : 1;
+        runEnd = end;
+        return waitingInRun >= query.limit();
+    }
 
- private byte @Nullable [] leap(Range range) {
+    private byte @Nullable [] leap(Range range) {
         List<byte[]> keys = keys(range, 1);
         if (keys.isEmpty()) {
             return null;

@@ -29,24 +29,27 @@ public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix
          * time, so those are nearly always the oldest.
          */
         EARLIEST,
- /** The promises that have the most queued. */
+        /** The promises that have the most queued. */
         LARGEST,
- /** The vats whose rows show the most calls or bytes. */
- FULLEST,
- MOST_CALLED,
- /** The vats whose turns take the most time. */
- BUSIEST,
- /** The vats whose names come first. */
- FIRST_NAMED,
+        /** The vats whose rows show the most calls or bytes. */
+        FULLEST,
+        MOST_CALLED,
+        /** The vats whose turns take the most time. */
+        BUSIEST,
+        /** The vats whose names come first. */
+        FIRST_NAMED,
         /** Only {@link Fact.Total}s. */
         TOTALS,
         /** No rows, but the vats that have {@linkplain Fact.Stopped stopped} since the subject, which is a time. */
         STOPS;
 
         public boolean isRanking() {
-            return ranksPromises() || this == FULLEST || this == MOST_CALLED || this == BUSIEST || this == FIRST_NAMED; }
+            return ranksPromises() || this == FULLEST || this == MOST_CALLED || this == BUSIEST || this == FIRST_NAMED;
+        }
 
- boolean ranksPromises() { return this == OLDEST || this == EARLIEST || this == LARGEST; }
+        boolean ranksPromises() {
+            return this == OLDEST || this == EARLIEST || this == LARGEST;
+        }
     }
 
     public static Query of(Sieve sieve, long subject, List<Range> ranges) {

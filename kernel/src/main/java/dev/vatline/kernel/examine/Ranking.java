@@ -62,7 +62,8 @@ public final class Ranking {
     private static double weight(Fact fact, Query.Sieve sieve) {
         return switch (fact) {
             case Fact.Home home when sieve == Query.Sieve.LARGEST -> (double) home.queuedBytes();
-            case Fact.Hosted vat when sieve == Query.Sieve.MOST_CALLED -> vat.load().callsPerSecond();
+            case Fact.Hosted vat
+            when sieve == Query.Sieve.MOST_CALLED -> vat.load().callsPerSecond();
             case Fact.Hosted vat when sieve == Query.Sieve.BUSIEST -> vat.load().cores();
             case Fact.Hosted vat when sieve == Query.Sieve.FULLEST -> (double) (vat.inboxLength() + vat.notices());
             case Fact.Sizes sizes -> (double) sizes.totals().bytes();

@@ -1,15 +1,13 @@
 package dev.vatline.node.diagnosis;
 
-import dev.vatline.kernel.examine.Ranking;
-import dev.vatline.kernel.Census;
-import java.util.function.ToLongFunction;
-import java.util.Optional;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.examine.Ranking;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
@@ -26,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +49,9 @@ public final class Probe {
     }
 
     /** More than any cluster has. */
-public static final long ALL_ROWS = Long.MAX_VALUE / 2;
+    public static final long ALL_ROWS = Long.MAX_VALUE / 2;
 
-private static final int AT_ONCE = 128;
+    private static final int AT_ONCE = 128;
     private static final long ARRIVAL_PATIENCE_MILLIS = 10_000;
 
     private final Administration client;
@@ -64,7 +64,7 @@ private static final int AT_ONCE = 128;
     private final AdminReply.Reports reports;
     private final Health health;
     private long rowsRead;
-private long manyRows = 100_000;
+    private long manyRows = 100_000;
 
     /** Throws {@link IllegalStateException} if the cluster refuses, or cannot be reached. So may any later use. */
     public Probe(Administration client, Waiter waiter, Progress progress) {
@@ -81,21 +81,21 @@ private long manyRows = 100_000;
     }
 
     /** Sets how many rows are too many to read for one question. Past that, diagnoses take shortcuts. */
- public Probe takingAsMany(long rows) {
- manyRows = rows;
- return this;
- }
+    public Probe takingAsMany(long rows) {
+        manyRows = rows;
+        return this;
+    }
 
- long manyRows() {
- return manyRows;
- }
+    long manyRows() {
+        return manyRows;
+    }
 
- /** The sum of one of the kernels' counts, as of the probe's start. */
- long total(ToLongFunction<Census> count) {
- return health.censuses().stream().mapToLong(count).sum();
- }
+    /** The sum of one of the kernels' counts, as of the probe's start. */
+    long total(ToLongFunction<Census> count) {
+        return health.censuses().stream().mapToLong(count).sum();
+    }
 
- public long rowsRead() {
+    public long rowsRead() {
         return rowsRead;
     }
 
@@ -223,30 +223,35 @@ private long manyRows = 100_000;
     }
 
     /** As {@link #read}, but it gives up after {@link #manyRows}. Empty if it has then found nothing. */
- Optional<List<Fact>> search(int kernel, Query query) {
- List<Fact> facts = new ArrayList<>();
- long lastRow = rowsRead + manyRows;
- QuestionQueue queue = queue(1);
- if (!isSilent(kernel)) {
- examine(serving(kernel), query, queue, lastRow, (_, fact) -> facts.add(fact) && facts.size() >= query.limit());
- }
- queue.run();
- return facts.isEmpty() && rowsRead >= lastRow ? Optional.empty() : Optional.of(facts);
- }
+    Optional<List<Fact>> search(int kernel, Query query) {
+        List<Fact> facts = new ArrayList<>();
+        long lastRow = rowsRead + manyRows;
+        QuestionQueue queue = queue(1);
+        if (!isSilent(kernel)) {
+            examine(
+                    serving(kernel),
+                    query,
+                    queue,
+                    lastRow,
+                    (_, fact) -> facts.add(fact) && facts.size() >= query.limit());
+        }
+        queue.run();
+        return facts.isEmpty() && rowsRead >= lastRow ? Optional.empty() : Optional.of(facts);
+    }
 
- /** The best of all kernels by a ranking sieve. Each kernel ranks its own rows, so few cross the network. */
- List<Found<Fact>> rank(Query query) {
- List<Found<Fact>> candidates = new ArrayList<>();
- forEach(everywhere(query), Fact.class, (kernel, fact) -> {
- candidates.add(new Found<>(kernel, fact));
- if (candidates.size() > 2 * query.limit()) {
- candidates.retainAll(Set.copyOf(Ranking.best(candidates, Found::fact, query)));
- }
- });
- return Ranking.best(candidates, Found::fact, query);
- }
+    /** The best of all kernels by a ranking sieve. Each kernel ranks its own rows, so few cross the network. */
+    List<Found<Fact>> rank(Query query) {
+        List<Found<Fact>> candidates = new ArrayList<>();
+        forEach(everywhere(query), Fact.class, (kernel, fact) -> {
+            candidates.add(new Found<>(kernel, fact));
+            if (candidates.size() > 2 * query.limit()) {
+                candidates.retainAll(Set.copyOf(Ranking.best(candidates, Found::fact, query)));
+            }
+        });
+        return Ranking.best(candidates, Found::fact, query);
+    }
 
- /** The same query for every kernel. */
+    /** The same query for every kernel. */
     Map<Integer, Query> everywhere(Query query) {
         return inEach(kernels(), _ -> query);
     }
@@ -285,7 +290,8 @@ private long manyRows = 100_000;
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    private void examine(int kernel, Query query, QuestionQueue queue, long lastRow, BiPredicate<Integer, Fact> isLast) {
+    private void examine(
+            int kernel, Query query, QuestionQueue queue, long lastRow, BiPredicate<Integer, Fact> isLast) {
         queue.add(() -> askLater(kernel, new AdminRequest.Examine(kernel, query)), reply -> {
             if (reply instanceof AdminReply.Unavailable) {
                 silent.add(kernel);
@@ -298,7 +304,8 @@ private long manyRows = 100_000;
                 queue.clear();
                 return;
             }
-            if (!page.rest().isEmpty() && rowsRead < lastRow) { examine(kernel, next(query, page), queue, lastRow, isLast);
+            if (!page.rest().isEmpty() && rowsRead < lastRow) {
+                examine(kernel, next(query, page), queue, lastRow, isLast);
             }
             progress.read(rowsRead, queue.size());
         });

@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +44,17 @@ public record Promises(List<Row> promises, long rowsRead, List<Integer> silentKe
         List<Range> ranges = order == Query.Sieve.OLDEST
                 ? List.of(Range.all(Space.PLACES), Range.all(Space.ENTRIES))
                 : List.of(Range.all(Space.PLACES));
-        boolean skims = order == Query.Sieve.OLDEST && probe.total(census -> census.places() + census.promiseHandles()) > probe.manyRows();
- List<Found<Fact>> ranked = probe.rank(Query.of(skims ? Query.Sieve.EARLIEST : order, Names.NONE, ranges).atMost(limit).withValues(0));
+        boolean skims = order == Query.Sieve.OLDEST
+                && probe.total(census -> census.places() + census.promiseHandles()) > probe.manyRows();
+        List<Found<Fact>> ranked = probe.rank(Query.of(skims ? Query.Sieve.EARLIEST : order, Names.NONE, ranges)
+                .atMost(limit)
+                .withValues(0));
         Map<Long, Fact> details = details(probe, ranked);
         return new Promises(
                 ranked.stream().map(found -> row(probe, found, details)).toList(),
                 probe.rowsRead(),
-                probe.silentKernels(), skims);
+                probe.silentKernels(),
+                skims);
     }
 
     /** The places and holders of the entries that were chosen, by name. */

@@ -1,6 +1,5 @@
 package dev.vatline.node.diagnosis;
 
-import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
@@ -10,12 +9,13 @@ import dev.vatline.wire.Act;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Says who has a resolver, and what they are waiting for. */
 record ResolverWaits(Why why, Probe probe, Locator locator, Trail trail) {
     private static final int SHOWN = 4;
-private static final int NEARBY_NAMES = 4096;
+    private static final int NEARBY_NAMES = 4096;
     private static final int EXAMINED_PROMISES = 10_000;
 
     void explain(long resolver) {
@@ -45,17 +45,29 @@ private static final int NEARBY_NAMES = 4096;
             return;
         }
         // A step that keeps a resolver is usually made just after it, so the search starts there.
- Range steps = Range.under(Space.CONTINUATIONS, vat);
- byte[] start = Range.under(Space.CONTINUATIONS, vat, entry.name()).from();
- byte[] end = Range.under(Space.CONTINUATIONS, vat, entry.name() + NEARBY_NAMES).from();
- Query mentions = Query.of(Query.Sieve.CONCERNING, entry.name(), List.of(
- new Range(Space.CONTINUATIONS, start, end), Range.under(Space.STATES, vat), new Range(Space.CONTINUATIONS, end, steps.to()), new Range(Space.CONTINUATIONS, steps.from(), start)));
- Optional<List<Fact>> found = probe.search(kernel, mentions.atMost((int) Math.min(entry.mentions(), SHOWN)));
- if (found.isEmpty()) {
- trail.add(Wait.Kind.KEPT, kernel, vat, null, who + " must decide. It has saved too much to search for the resolver, unless you add --exact");
- return;
- }
- List<Fact> keepers = found.get();
+        Range steps = Range.under(Space.CONTINUATIONS, vat);
+        byte[] start = Range.under(Space.CONTINUATIONS, vat, entry.name()).from();
+        byte[] end = Range.under(Space.CONTINUATIONS, vat, entry.name() + NEARBY_NAMES)
+                .from();
+        Query mentions = Query.of(
+                Query.Sieve.CONCERNING,
+                entry.name(),
+                List.of(
+                        new Range(Space.CONTINUATIONS, start, end),
+                        Range.under(Space.STATES, vat),
+                        new Range(Space.CONTINUATIONS, end, steps.to()),
+                        new Range(Space.CONTINUATIONS, steps.from(), start)));
+        Optional<List<Fact>> found = probe.search(kernel, mentions.atMost((int) Math.min(entry.mentions(), SHOWN)));
+        if (found.isEmpty()) {
+            trail.add(
+                    Wait.Kind.KEPT,
+                    kernel,
+                    vat,
+                    null,
+                    who + " must decide. It has saved too much to search for the resolver, unless you add --exact");
+            return;
+        }
+        List<Fact> keepers = found.get();
         for (Fact keeper : keepers) {
             if (keeper instanceof Fact.Continuing step) {
                 continuation(kernel, vat, step);

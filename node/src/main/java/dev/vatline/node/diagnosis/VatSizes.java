@@ -1,11 +1,10 @@
 package dev.vatline.node.diagnosis;
 
-import dev.vatline.kernel.examine.Ranking;
-import java.util.function.Function;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.examine.Ranking;
 import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.load.ListedMove;
@@ -17,13 +16,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Vats and clients' sessions, with how busy they are, what they have saved and what waits for them, and the latest moves. */
 public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<Integer> silentKernels) {
     private static final int MOST_VATS = 2_000_000;
-private static final int MOST_RANKED = 1_000;
+    private static final int MOST_RANKED = 1_000;
 
     /** Which come first. */
     public enum Order {
@@ -140,9 +140,12 @@ private static final int MOST_RANKED = 1_000;
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
         long all = probe.total(census -> census.vats() + census.sessions());
- boolean skims = all > probe.manyRows() && prefix.isEmpty() && counting != Counting.EXACT && limit <= MOST_RANKED;
- Function<Space, List<Range>> rows = skims ? rowsOf(foremost(probe, order, limit)) : space -> List.of(Range.all(space));
- Map<Integer, Query> named = probe.everywhere(Query.of(rows.apply(Space.VATS)).named(prefix));
+        boolean skims =
+                all > probe.manyRows() && prefix.isEmpty() && counting != Counting.EXACT && limit <= MOST_RANKED;
+        Function<Space, List<Range>> rows =
+                skims ? rowsOf(foremost(probe, order, limit)) : space -> List.of(Range.all(space));
+        Map<Integer, Query> named =
+                probe.everywhere(Query.of(rows.apply(Space.VATS)).named(prefix));
         Runnable search = () -> probe.forEach(named, Fact.Hosted.class, (kernel, vat) -> {
             if (!Names.isSystemVat(vat.id())) {
                 Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
@@ -181,38 +184,47 @@ private static final int MOST_RANKED = 1_000;
                         .sorted(first.thenComparing(byName))
                         .limit(limit)
                         .toList(),
-                skims ? all : sums.size(), probe.moves(),
+                skims ? all : sums.size(),
+                probe.moves(),
                 probe.silentKernels());
     }
 
     /** Has the kernels rank their own vats. A backlog has several parts, and each is ranked by itself. */
- private static List<Long> foremost(Probe probe, Order order, int limit) {
- Query.Sieve sieve = switch (order) {
- case NAME -> Query.Sieve.FIRST_NAMED;
- case SIZE, BACKLOG -> Query.Sieve.FULLEST;
- case CALLS -> Query.Sieve.MOST_CALLED;
- case CPU -> Query.Sieve.BUSIEST;
- };
- Stream<Space> spaces = switch (order) {
- case SIZE -> Stream.of(Space.SAVED_SIZES);
- case BACKLOG -> Stream.of(Space.VATS, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
- case NAME, CALLS, CPU -> Stream.of(Space.VATS);
- };
- return spaces.map(space -> Query.of(sieve, Names.NONE, List.of(Range.all(space))).atMost(limit))
- .flatMap(query -> probe.rank(query).stream())
- .map(found -> Ranking.name(found.fact()))
- .distinct()
- .toList();
- }
+    private static List<Long> foremost(Probe probe, Order order, int limit) {
+        Query.Sieve sieve = switch (order) {
+            case NAME -> Query.Sieve.FIRST_NAMED;
+            case SIZE, BACKLOG -> Query.Sieve.FULLEST;
+            case CALLS -> Query.Sieve.MOST_CALLED;
+            case CPU -> Query.Sieve.BUSIEST;
+        };
+        Stream<Space> spaces = switch (order) {
+            case SIZE -> Stream.of(Space.SAVED_SIZES);
+            case BACKLOG -> Stream.of(Space.VATS, Space.CONNECTIONS, Space.PACES, Space.STALLS, Space.SESSIONS);
+            case NAME, CALLS, CPU -> Stream.of(Space.VATS);
+        };
+        return spaces.map(space ->
+                        Query.of(sieve, Names.NONE, List.of(Range.all(space))).atMost(limit))
+                .flatMap(query -> probe.rank(query).stream())
+                .map(found -> Ranking.name(found.fact()))
+                .distinct()
+                .toList();
+    }
 
- private static Function<Space, List<Range>> rowsOf(List<Long> vats) {
- return space -> vats.stream().map(vat -> Range.under(space, vat)).toList();
- }
+    private static Function<Space, List<Range>> rowsOf(List<Long> vats) {
+        return space -> vats.stream().map(vat -> Range.under(space, vat)).toList();
+    }
 
- private static void add(
-            Probe probe, Set<Integer> kernels, Map<Long, Sums> sums, Function<Space, List<Range>> rows, Query.Sieve sieve, Space... spaces) {
-        Query query =
-                Query.of(sieve, Names.NONE, Stream.of(spaces).map(rows).flatMap(List::stream).toList());
+    private static void add(
+            Probe probe,
+            Set<Integer> kernels,
+            Map<Long, Sums> sums,
+            Function<Space, List<Range>> rows,
+            Query.Sieve sieve,
+            Space... spaces) {
+        Query query = Query.of(
+                sieve,
+                Names.NONE,
+                Stream.of(spaces).map(rows).flatMap(List::stream).toList());
         probe.forEach(Probe.inEach(kernels, _ -> query), Fact.OfVat.class, (kernel, fact) -> {
             Sums own = sums.get(fact.vat());
             // During a move, another kernel has a copy of a vat's rows.

@@ -151,15 +151,15 @@ final class Clerk extends Durable<DeskSteps> implements Desk, DeskSteps {
 
     @Override
     public void hoardSteps(int steps) {
- for (int i = 0; i < steps; i++) {
- Deferred<Long> made = newPromise();
- hoard.put(uniqueId(), made);
- var _ = after(made.promise()).wake();
- }
- }
+        for (int i = 0; i < steps; i++) {
+            Deferred<Long> made = newPromise();
+            hoard.put(uniqueId(), made);
+            var _ = after(made.promise()).wake();
+        }
+    }
 
- @Override
- public void hoard(int promises) {
+    @Override
+    public void hoard(int promises) {
         for (int i = 0; i < promises; i++) {
             hoard.put(uniqueId(), newPromise());
         }

@@ -68,6 +68,6 @@ interface Desk extends Remote {
     /** Makes promises that stay unresolved. */
     void hoard(int promises);
 
-/** As {@link #hoard}, with a step that waits for each. */
-void hoardSteps(int steps);
+    /** As {@link #hoard}, with a step that waits for each. */
+    void hoardSteps(int steps);
 }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Promises;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.diagnosis.Words;
-import dev.vatline.base.Names;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -36,7 +36,9 @@ class ManyRowsTest {
         Promises skimmed = Promises.list(hasty(), Query.Sieve.OLDEST, 12);
         Promises exact = Promises.list(office.probe(), Query.Sieve.OLDEST, 12);
 
-        assertThat(skimmed.promises()).usingRecursiveFieldByFieldElementComparatorIgnoringFields("ageMillis").isEqualTo(exact.promises());
+        assertThat(skimmed.promises())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("ageMillis")
+                .isEqualTo(exact.promises());
         assertThat(List.of(skimmed.isEstimate(), exact.isEstimate())).containsExactly(true, false);
         assertThat(skimmed.rowsRead()).isLessThan(exact.rowsRead() / 100);
     }
@@ -44,7 +46,8 @@ class ManyRowsTest {
     @ParameterizedTest
     @CsvSource({"NAME, ann", "SIZE, bob", "CALLS, carol", "BACKLOG, teller"})
     void kernelsRankTheirOwnVats(VatSizes.Order order, String first) {
-        IntStream.range(0, 3 * MANY).forEach(i -> office.client.create("idle-" + i, Desk.class, Blueprint.of(Clerk.class)));
+        IntStream.range(0, 3 * MANY)
+                .forEach(i -> office.client.create("idle-" + i, Desk.class, Blueprint.of(Clerk.class)));
         office.bob.hoard(200);
         office.ann.poke(office.slowDesk(office.client, new CompletableFuture<>()));
         IntStream.range(0, 30).forEach(_ -> office.carol.ping());
@@ -55,25 +58,34 @@ class ManyRowsTest {
         VatSizes skimmed = VatSizes.list(hasty, "", order, 1, VatSizes.Counting.COUNTERS);
 
         assertThat(skimmed.vats()).extracting(VatSizes.Row::name).containsExactly(first);
-        assertThat(skimmed).usingRecursiveComparison().ignoringFields("vats.callsPerSecond").isEqualTo(VatSizes.list(thorough, "", order, 1, VatSizes.Counting.COUNTERS));
+        assertThat(skimmed)
+                .usingRecursiveComparison()
+                .ignoringFields("vats.callsPerSecond")
+                .isEqualTo(VatSizes.list(thorough, "", order, 1, VatSizes.Counting.COUNTERS));
         assertThat(hasty.rowsRead()).isLessThan(thorough.rowsRead() / 2);
     }
 
     @Test
     void aStepThatKeepsAResolverIsFoundAmongVeryManyAndATableIsNotGuessed() {
         IntStream.range(0, 14).forEach(_ -> office.bob.hoardSteps(10_000));
-office.pause();
+        office.pause();
         Promise<Long> stuck = office.bob.stuck();
         office.bob.answerAfter(office.carol.stuck());
         office.client.await(office.bob.ping());
         office.pause();
-        long hoarded = Words.name(Promises.list(hasty(), Query.Sieve.OLDEST, 1).promises().getFirst().promise(), Names.Kind.PROMISE);
+        long hoarded = Words.name(
+                Promises.list(hasty(), Query.Sieve.OLDEST, 1)
+                        .promises()
+                        .getFirst()
+                        .promise(),
+                Names.Kind.PROMISE);
         Probe probe = hasty();
 
         assertThat(Office.text(Why.explain(probe, Office.name(stuck)))).contains(".pass()");
         assertThat(probe.rowsRead()).isLessThan(1000);
         assertThat(Office.text(Why.explain(hasty(), hoarded))).contains("too much to search");
-        assertThat(Office.text(Why.explain(office.probe().takingAsMany(Probe.ALL_ROWS), hoarded))).contains("in a table");
+        assertThat(Office.text(Why.explain(office.probe().takingAsMany(Probe.ALL_ROWS), hoarded)))
+                .contains("in a table");
     }
 
     private Probe hasty() {

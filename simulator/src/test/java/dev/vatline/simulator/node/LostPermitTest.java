@@ -1,12 +1,5 @@
 package dev.vatline.simulator.node;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -19,10 +12,17 @@ import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A voter that may have gone on with the reserve must never also go on with the other voter, whatever the keepers forget. */
 class LostPermitTest {
@@ -118,50 +118,51 @@ class LostPermitTest {
     }
 
     /** Set {@code -Dpermit.seeds=FROM-TO} for more. The caller is in another kernel, which would stop one that had lost a call. */
- @ParameterizedTest(name = "seed {0}")
- @MethodSource("seeds")
- void noCallIsLostAsTheThreeTakeTurnsAwayAndOneOfThemForgets(long seed) {
- Random random = new Random(new SplittableRandom(seed).nextLong());
- Client caller = world.clientProcess("far", "west", options -> options.onKernel(5)).client();
- Tally tally = caller.lookup("tally", Tally.class);
- assertThat(caller.await(tally.count(2))).isEqualTo(2);
- long sent = 2;
- List<SimulatedNode> three = new ArrayList<>(List.of(holder, other, reserve));
- Collections.shuffle(three, random);
- SimulatedNode forgetter = three.get(random.nextInt(3));
- Image old = forgetter.saveDisk();
- int harmAt = random.nextInt(2, 4);
- for (int turn = 0; turn <= harmAt; turn++) {
- Collections.swap(three, 0, random.nextInt(1, 3));
- if (turn == harmAt) {
- three.forEach(SimulatedNode::losePower);
- forgetter.restoreDisk(old);
- if (random.nextInt(3) > 0) {
- keepers.forEach(SimulatedNode::destroy);
- overrideMapOn(keepers);
- }
- } else if (random.nextInt(3) == 0) {
- (random.nextBoolean() ? three : keepers).get(random.nextInt(3)).losePower();
- }
- Cut away = cutOff(three.getFirst());
- world.nodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::restart);
- for (int left = random.nextInt(6, 24); left > 0; left--) {
- var _ = tally.count(++sent);
- world.run(Duration.ofMillis(500));
- }
- old = turn == harmAt - 2 ? forgetter.saveDisk() : old;
- away.mend();
- }
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noCallIsLostAsTheThreeTakeTurnsAwayAndOneOfThemForgets(long seed) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        Client caller = world.clientProcess("far", "west", options -> options.onKernel(5))
+                .client();
+        Tally tally = caller.lookup("tally", Tally.class);
+        assertThat(caller.await(tally.count(2))).isEqualTo(2);
+        long sent = 2;
+        List<SimulatedNode> three = new ArrayList<>(List.of(holder, other, reserve));
+        Collections.shuffle(three, random);
+        SimulatedNode forgetter = three.get(random.nextInt(3));
+        Image old = forgetter.saveDisk();
+        int harmAt = random.nextInt(2, 4);
+        for (int turn = 0; turn <= harmAt; turn++) {
+            Collections.swap(three, 0, random.nextInt(1, 3));
+            if (turn == harmAt) {
+                three.forEach(SimulatedNode::losePower);
+                forgetter.restoreDisk(old);
+                if (random.nextInt(3) > 0) {
+                    keepers.forEach(SimulatedNode::destroy);
+                    overrideMapOn(keepers);
+                }
+            } else if (random.nextInt(3) == 0) {
+                (random.nextBoolean() ? three : keepers).get(random.nextInt(3)).losePower();
+            }
+            Cut away = cutOff(three.getFirst());
+            world.nodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::restart);
+            for (int left = random.nextInt(6, 24); left > 0; left--) {
+                var _ = tally.count(++sent);
+                world.run(Duration.ofMillis(500));
+            }
+            old = turn == harmAt - 2 ? forgetter.saveDisk() : old;
+            away.mend();
+        }
 
- assertThat(caller.await(tally.count(++sent))).isEqualTo(sent);
- }
+        assertThat(caller.await(tally.count(++sent))).isEqualTo(sent);
+    }
 
- static LongStream seeds() {
- String[] range = System.getProperty("permit.seeds", "0-4").split("-", -1);
- return LongStream.range(Long.parseLong(range[0]), Long.parseLong(range[1]));
- }
+    static LongStream seeds() {
+        String[] range = System.getProperty("permit.seeds", "0-4").split("-", -1);
+        return LongStream.range(Long.parseLong(range[0]), Long.parseLong(range[1]));
+    }
 
- /** Returns the holder's disk from before it had the permit. All three are down afterwards. */
+    /** Returns the holder's disk from before it had the permit. All three are down afterwards. */
     private Image goOnWithTheReserve() {
         reserve.losePower();
         world.run(A_MOMENT);
