@@ -7,15 +7,15 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Shows long work on standard error, now and then. */
-final class Meter {
+public final class Meter {
     private final int periodSeconds;
     private long shownNanos = System.nanoTime();
 
-    Meter(int periodSeconds) {
+    public Meter(int periodSeconds) {
         this.periodSeconds = periodSeconds;
     }
 
-    void show(Supplier<String> line) {
+    public void show(Supplier<String> line) {
         if (System.nanoTime() - shownNanos >= TimeUnit.SECONDS.toNanos(periodSeconds)) {
             shownNanos = System.nanoTime();
             System.err.println(line.get());
