@@ -159,3 +159,4 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The first release's figures](first-release-figures.md) | Every figure at e54712f, with its method |
 | [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156, and earlier series against the second and third releases |
 | [Scale](scale.md) | From 9 processes to 600 real machines |
+| [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |

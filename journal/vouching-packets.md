@@ -16,3 +16,4 @@ one from a node whose clock has jumped, and three seconds without an answer. The
 `ClocksTest.aCallThroughAnotherNodeSeesTheTrueTimeAfterASleep` fails if packets' times are ignored.
 
 **What is left.** A node that clients call every few milliseconds is always in doubt, and pays the full price. Following the doubt from vat to vat would spare those that only other nodes call. It was not tried.
+In a larger region, a kernel that uses time a lot now [asks before it takes a client's packet](thirty-machines.md#one-client-put-every-node-in-doubt-of-the-time).
