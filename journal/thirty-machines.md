@@ -46,6 +46,7 @@ A longer wait made chains quicker. [An earlier page](scale.md#the-whole-peak-on-
 Of the slowest 2% of chains, nearly all had waited 200 to 1,500 ms at one node. There a checkpoint, the compiler or the thread that supplies the heap's pages was running, and the loop got a third to a half of a core.
 Those threads now run 10 lower. The table shows that this does nothing for a loop with no slack, and that a longer tick alone leaves the p99.
 
+Writes wait for a checkpoint once the next layer is full. So after a layer that filled within five seconds, or a save that ended with the next half full, checkpoints keep the usual priority for a minute.
 The compiler is lowered only once its first rush is over. On a machine that is busy from the start, it would otherwise leave the loops in slow code for minutes. That was reasoned, not timed.
 
 ### The heap grew in a pause

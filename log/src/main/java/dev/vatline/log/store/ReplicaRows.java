@@ -8,6 +8,7 @@ import dev.vatline.log.raft.Members;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -39,6 +40,12 @@ public final class ReplicaRows {
 
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** After a layer that filled as quickly as this, or a save that ended late, writes may well come to wait for a checkpoint. */
+    private static final long QUICK_LAYER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** For this long, checkpoints then give way to no other thread. */
+    private static final long HURRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private record Frozen(Layer layer, LogPosition position, Members members) {}
 
     private final DiskScope scope;
@@ -56,6 +63,7 @@ public final class ReplicaRows {
     private long loggedBytes;
     private long frozenNanos;
     private long tidiedNanos;
+    private long hurriedUntilNanos;
     private boolean isSaving;
 
     /** Whether a view may be reading the frozen layer. */
@@ -79,6 +87,7 @@ public final class ReplicaRows {
         this.onSaved = onSaved;
         this.frozenNanos = scope.nowNanos();
         this.tidiedNanos = frozenNanos;
+        this.hurriedUntilNanos = frozenNanos;
     }
 
     public @Nullable Checkpoint checkpoint() {
@@ -151,6 +160,7 @@ public final class ReplicaRows {
 
     /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
     public void freeze(LogPosition position, Members members) {
+        hurryIf(scope.nowNanos() - frozenNanos < QUICK_LAYER_NANOS);
         frozen = new Frozen(active, position, members);
         frozenNanos = scope.nowNanos();
         dueShare = drawDueShare();
@@ -166,7 +176,8 @@ public final class ReplicaRows {
         }
         isSaving = true;
         SavedRows before = saved;
-        scope.computeChore(() -> save(saving, before), after -> {
+        Consumer<SavedRows> then = after -> {
+            hurryIf(isFilling());
             pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
             isViewed = false;
             saved = after;
@@ -174,7 +185,18 @@ public final class ReplicaRows {
             frozen = null;
             isSaving = false;
             onSaved.run();
-        });
+        };
+        if (scope.nowNanos() - hurriedUntilNanos < 0) {
+            scope.compute(() -> save(saving, before), then);
+        } else {
+            scope.computeChore(() -> save(saving, before), then);
+        }
+    }
+
+    private void hurryIf(boolean isShortOfTime) {
+        if (isShortOfTime) {
+            hurriedUntilNanos = scope.nowNanos() + HURRY_NANOS;
+        }
     }
 
     /** Forgets every write that might not have committed, and returns the index after which to apply the log again. */

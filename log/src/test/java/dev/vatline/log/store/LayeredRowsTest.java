@@ -43,6 +43,8 @@ final class LayeredRowsTest {
             new ReplicaRows(scope(), SavedRows.none(ORIGIN), () -> disk, LogTuning.DEFAULT, new Random(1), () -> {}),
             64);
     private long loggedBytes;
+    private long nowNanos;
+    private int chores;
     private long index = LogPosition.ORIGIN.index();
 
     @ParameterizedTest
@@ -288,6 +290,24 @@ final class LayeredRowsTest {
         return show(rows);
     }
 
+    @Test
+    void aCheckpointIsAChoreOnlyWhileWritesAreFarFromWaitingForOne() {
+        assertThat(isAChore(20, 0)).isTrue();
+        assertThat(isAChore(2, 0)).as("a quick layer").isFalse();
+        assertThat(isAChore(70, 600 << 10)).isTrue();
+        assertThat(isAChore(20, 0)).as("after a late save").isFalse();
+    }
+
+    private boolean isAChore(int secondsLater, int bytesLoggedMeanwhile) {
+        int before = chores;
+        nowNanos += secondsLater * 1_000_000_000L;
+        store.freeze(new LogPosition(++index, 1), ORIGIN.members());
+        store.committed(index);
+        store.logged(bytesLoggedMeanwhile);
+        finishOffloaded();
+        return chores > before;
+    }
+
     private void restart(long overlayBytes) {
         store = open(overlayBytes);
         applier = new BatchApplier(store);
@@ -362,8 +382,14 @@ final class LayeredRowsTest {
         }
 
         @Override
+        public void offloadChore(Runnable work, Consumer<@Nullable RuntimeException> then) {
+            chores++;
+            offload(work, then);
+        }
+
+        @Override
         public long steadyNanos() {
-            return 0;
+            return nowNanos;
         }
 
         @Override
