@@ -3,6 +3,7 @@ package dev.vatline.bench.hog;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.bench.overload.Sink;
+import java.time.Duration;
 
 /** A vat that takes as much as it is told to. */
 interface Hog extends Remote {
@@ -25,6 +26,15 @@ interface Hog extends Remote {
 
     /** Reads all its rows and objects, and answers with how many are as they were saved. */
     Promise<Long> recount();
+
+    /** Has another compute for 0.2 ms, {@code each} times in each of some turns. It answers when that has finished. */
+    Promise<Integer> burden(Hog other, int turns, int each);
+
+    /** Sets timers for one instant, {@code each} of them in each of some turns. It answers with how many have ever fired. */
+    Promise<Long> setTimers(Duration delay, int turns, int each);
+
+    /** Makes vats, {@code each} of them in each of some turns. It answers when the last is there. */
+    Promise<Sink.Progress> found(int turns, int each);
 
     Promise<byte[]> echo(byte[] content);
 

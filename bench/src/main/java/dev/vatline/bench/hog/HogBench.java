@@ -121,6 +121,9 @@ public final class HogBench {
             case BURST -> vats.burst();
             case BULK -> clients.bulk();
             case COMPUTE -> vats.compute();
+            case SLOW -> new QueueRounds(sty).slow();
+            case TIMERS -> new QueueRounds(sty).timers();
+            case DIRECTORY -> new QueueRounds(sty).directory();
             case ROWS -> vats.rows();
             case RING -> vats.ring();
             case PROMISES -> new PromiseRounds(sty);

@@ -2,6 +2,7 @@ package dev.vatline.bench.hog;
 
 import dev.vatline.api.Promise;
 import dev.vatline.bench.overload.Sink;
+import java.time.Instant;
 import java.util.List;
 
 interface HogSteps {
@@ -12,6 +13,14 @@ interface HogSteps {
     Promise<Void> store(int turns, int each, int sizeBytes);
 
     Promise<Void> breed(int turns, int each, int sizeBytes);
+
+    Promise<Integer> burden(Hog other, int turns, int each);
+
+    Promise<Long> setMoreTimers(Instant due, int turns, int each);
+
+    Promise<Long> ring();
+
+    Promise<Sink.Progress> found(int turns, int each);
 
     Promise<Long> recountRows(long from, long whole);
 

@@ -1,13 +1,17 @@
 package dev.vatline.bench.hog;
 
+import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.bench.overload.Sink;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
     private static final int PAGE_ROWS = 64;
@@ -19,6 +23,7 @@ final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
     private final int number;
     private long sent;
     private long saved;
+    private long rung;
 
     HogVat(long seed, int number) {
         this.seed = seed;
@@ -106,6 +111,35 @@ final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
     }
 
     @Override
+    public Promise<Integer> burden(Hog other, int turns, int each) {
+        Promise<Integer> last = lastOf(each, () -> other.compute(1, 200));
+        return turns > 1 ? later().burden(other, turns - 1, each) : last;
+    }
+
+    @Override
+    public Promise<Long> setTimers(Duration delay, int turns, int each) {
+        return setMoreTimers(now().plus(delay), turns, each);
+    }
+
+    @Override
+    public Promise<Long> setMoreTimers(Instant due, int turns, int each) {
+        Promise<Long> last = lastOf(each, () -> at(due).ring());
+        return turns > 1 ? later().setMoreTimers(due, turns - 1, each) : last;
+    }
+
+    @Override
+    public Promise<Long> ring() {
+        return Promise.of(++rung);
+    }
+
+    @Override
+    public Promise<Sink.Progress> found(int turns, int each) {
+        Sink last = lastOf(
+                each, () -> directory().create("piglet-" + saved++, Sink.class, Blueprint.of(Sink.Saved.class, seed)));
+        return turns > 1 ? later().found(turns - 1, each) : last.progress();
+    }
+
+    @Override
     public Promise<byte[]> echo(byte[] content) {
         return Promise.of(content);
     }
@@ -122,5 +156,12 @@ final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
             all.add(new long[length]);
         }
         return Promise.done();
+    }
+
+    private static <T> T lastOf(int times, Supplier<T> action) {
+        for (int i = 1; i < times; i++) {
+            var _ = action.get();
+        }
+        return action.get();
     }
 }
