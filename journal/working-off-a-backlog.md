@@ -66,3 +66,19 @@ In one more run of `squeeze` the capacity came out at half of that, so its 2 s s
 
 `BusyClusterTest` has three slow machines that trade with hand-overs. Before, one of them held 7,400 frames after a cut, and now it stays under 3,000. Overdue timers piled up 5,300 in three seconds, and now
 under 200. The time to recover hardly changed there, since a simulated row costs nothing to store.
+
+## A backlog that kept asking for the time
+
+Later each kernel also printed why its loop stood still. After a cut, the hot kernel was idle for 30% of the time with over 100,000 calls in its inboxes.
+
+Its vats were waiting for [the time to be confirmed](clocks.md). One answer should cover all of a vat's mail, but any notice from outside a slice ended that cover, and a paced object's alarm gives one every few milliseconds.
+So a vat that was behind stopped for a round trip a dozen times a second. A waiting vat's mail does not count against the grants, so the links poured in too. That alarm brings no news, and is now covered.
+
+| `recover cut --nodes 3 --scale 25`, single runs on four cores of a crowded machine | Before | After |
+|---|---|---|
+| Waits of vats with over 2,000 calls in their inboxes | 4,525 | 9 |
+| Most calls in the hot kernel's inboxes, sampled every 3 s | 110,000 | 19,000 |
+| Turns with a backlog, over those without | 1.6 | 2.0 |
+| Usual times after | 23 s | 27 s |
+
+Only the counts can be trusted: two other runs before the change took 24 and 49 s. The first guess had been that [slow vats' mail now counts for less](busy-neighbours.md). But without that change the inboxes held 160,000.

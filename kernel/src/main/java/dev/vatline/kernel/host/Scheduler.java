@@ -87,7 +87,8 @@ public record Scheduler(
             case NOTICE -> {
                 if (Names.kind(alarm.id()) != Names.Kind.OBJECT) {
                     continuations.timers.ring(alarm, lastTimerMillis(alarm.vat()));
-                } else if (!moves.isAwaited(alarm.vat())) {
+                } else if (!moves.isAwaited(alarm.vat()) && vats.isOpen(alarm.vat())) {
+                    TimeWaits.coverNextNotice(vats.edit(alarm.vat()));
                     vats.notice(alarm.vat(), alarm.id());
                 }
             }

@@ -93,6 +93,13 @@ public final class TimeWaits {
         }
     }
 
+    /** The alarm of a paced object is no news either. It only lets what the vat had already taken go on. */
+    public static void coverNextNotice(Vat vat) {
+        if (vat.timeCover != null && vat.timeCover.noticesEnd == vat.notices.tail()) {
+            vat.timeCover.noticesEnd++;
+        }
+    }
+
     /** Follows a turn that has read the time, and returns whether its vat now waits. */
     boolean startIfInDoubt(Vat vat, Turn turn) {
         boolean isCovered = vat.timeCover != null && vat.timeCover.holds(vat, store.timeMillis());
