@@ -38,7 +38,7 @@ public final class Gathering {
     private int committing;
     private boolean isPopular;
 
-    /** @param loopNanos a clock that runs while the kernel's loop is busy */
+    /** Follows a seal. {@code loopNanos} is a clock that runs while the kernel's loop is busy. */
     public void sealed(long nowNanos, long loopNanos, long turns, List<Output> outputs) {
         int packets = outputs.size();
         cadence.sealed(nowNanos, loopNanos - sealedLoopNanos, turns, outputs);
