@@ -21,45 +21,47 @@ public final class Batch {
     /** More would let a small batch stand for very many bytes of keys. */
     private static final int MOST_SHARED_BYTES = 31;
 
-    /** Reads one batch into cells that its caller uses again and again. */
+    /** Reads the writes of one batch. */
     static final class Reader {
+ private static final int KEYS_BYTES = 1024;
+
         private final byte[] whole;
         private final Decoder in;
-        private byte[] lastKey = {};
-        private int lastKeyLength;
+        
+        /** The keys so far lie one after another, in arrays of this kind. */
+        private byte[] keys = {};
+
+        private int keyFrom;
+        private int keyTo;
 
         Reader(List<byte[]> parts) {
             whole = parts.size() == 1 ? parts.getFirst() : join(parts);
             in = new Decoder(whole);
         }
 
-        /** A cell to read into. */
-        static Cell newCell() {
-            return new Cell(new byte[MOST_SHARED_BYTES], 0, 0, false);
-        }
-
         boolean hasNext() {
             return in.remaining() > 0;
         }
 
-        void next(Cell cell) {
-            int first = in.below((Math.min(lastKeyLength, MOST_SHARED_BYTES) + 1) << KIND_BITS);
+        Cell next() {
+            int first = in.below((Math.min(keyTo - keyFrom, MOST_SHARED_BYTES) + 1) << KIND_BITS);
             int kind = first & ((1 << KIND_BITS) - 1);
             int shared = first >> KIND_BITS;
             int rest = in.skipBytes();
-            if (shared + rest > cell.keys.length) {
-                cell.keys = new byte[shared + rest];
+            byte[] before = keys;
+            if (shared + rest > keys.length - keyTo) {
+                keys = new byte[shared + rest + Math.min(in.remaining(), KEYS_BYTES)];
+                keyTo = 0;
             }
-            System.arraycopy(lastKey, 0, cell.keys, 0, shared);
-            System.arraycopy(whole, in.offset() - rest, cell.keys, shared, rest);
-            lastKey = cell.keys;
-            lastKeyLength = shared + rest;
-            cell.keyTo = lastKeyLength;
-            cell.hash = 0;
+            System.arraycopy(before, keyFrom, keys, keyTo, shared);
+            System.arraycopy(whole, in.offset() - rest, keys, keyTo + shared, rest);
+            keyFrom = keyTo;
+            keyTo += shared + rest;
             int valueLength = kind == DELETE ? 0 : in.skipBytes();
+            Cell cell = new Cell(keys, keyFrom, keyTo, kind == INSERT);
             cell.setValue(kind == DELETE ? null : whole, in.offset() - valueLength, in.offset());
-            cell.isFresh = kind == INSERT;
             cell.isPatch = kind == PATCH;
+            return cell;
         }
     }
 
@@ -77,12 +79,12 @@ public final class Batch {
     /** Reads a batch that has no patches, from all of its parts. */
     public static List<Cell> read(List<byte[]> parts) {
         List<Cell> cells = new ArrayList<>();
-        Cell cell = Reader.newCell();
-        for (Reader reader = new Reader(parts); reader.hasNext(); cells.add(cell.detached())) {
-            reader.next(cell);
+        for (Reader reader = new Reader(parts); reader.hasNext(); ) {
+            Cell cell = reader.next();
             if (cell.isPatch) {
                 throw Decoder.unknown("row", PATCH);
             }
+            cells.add(cell.detached());
         }
         return cells;
     }

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Does to a store what a {@link BatchWriter} did to its leader's. */
 final class BatchApplier {
     private final ReplicaRows store;
-    private final Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
+    
     private final Encoder patched = new Encoder();
 
     BatchApplier(ReplicaRows store) {
         this.store = store;
-        Arrays.setAll(cells, _ -> Batch.Reader.newCell());
+        
     }
 
     /** Turns a patch into the whole row that it makes of the old one. */
@@ -38,16 +38,16 @@ final class BatchApplier {
     }
 
     void apply(List<byte[]> parts) {
+Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             int count = 0;
             while (count < cells.length && reader.hasNext()) {
-                reader.next(cells[count++]);
+                cells[count++] = reader.next();
             }
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
                 apply(cells[index]);
-                // It must not keep a large batch in the heap.
-                cells[index].values = null;
+                
             }
         }
     }

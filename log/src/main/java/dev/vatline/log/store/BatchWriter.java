@@ -22,8 +22,7 @@ public final class BatchWriter {
     private final ReplicaRows store;
     private final Batch batch;
     private final Encoder scratch = new Encoder();
-    private final Cell patch = new Cell();
-    private final Cell[] held = new Cell[Layer.PREFETCHED_CELLS];
+    private Cell[] held = new Cell[Layer.PREFETCHED_CELLS];
 
     /** Copies of the keys and values that were only lent. */
     private final byte[] lent = new byte[LENT_BYTES];
@@ -34,7 +33,7 @@ public final class BatchWriter {
     public BatchWriter(ReplicaRows store, int partBytes) {
         this.store = store;
         this.batch = new Batch(partBytes);
-        Arrays.setAll(held, _ -> new Cell());
+        
     }
 
     /** Writes a row, or deletes it if the value is null. */
@@ -42,7 +41,8 @@ public final class BatchWriter {
         if (value != null && (key[0] & 0xFF) == ReplicaRows.OWN_SPACE) {
             throw new IllegalArgumentException("space " + ReplicaRows.OWN_SPACE + " is reserved");
         }
-        nextHeld(0).set(key, value, isInsert);
+        makeRoom(0);
+held[count++] = new Cell(key, value, isInsert);
     }
 
     /** As {@link Rows#writeLent}. */
@@ -52,15 +52,15 @@ public final class BatchWriter {
             write(key.clone(), value == null ? null : value.finish(), isInsert);
             return;
         }
-        Cell cell = nextHeld(key.length + valueBytes);
+        makeRoom(key.length + valueBytes);
         System.arraycopy(key, 0, lent, lentBytes, key.length);
-        cell.setKey(lent, lentBytes, lentBytes + key.length, isInsert);
+        Cell cell = new Cell(lent, lentBytes, lentBytes + key.length, isInsert);
         lentBytes += key.length + valueBytes;
         if (value != null) {
             System.arraycopy(value.buffer(), 0, lent, cell.keyTo, valueBytes);
             cell.setValue(lent, cell.keyTo, lentBytes);
-            value.clear();
-        }
+            value.clear(); }
+held[count++] = cell;
     }
 
     /** The store, with every write so far. */
@@ -78,14 +78,15 @@ public final class BatchWriter {
     /** As {@link Batch#finish}. */
     public List<byte[]> finish() {
         writeHeld();
-        return batch.finish();
+        held = new Cell[held.length];
+return batch.finish();
     }
 
-    private Cell nextHeld(int bytesToCopy) {
+    private void makeRoom(int bytesToCopy) {
         if (count == held.length || lentBytes + bytesToCopy > lent.length) {
             writeHeld();
         }
-        return held[count++];
+        
     }
 
     private void writeHeld() {
@@ -93,8 +94,7 @@ public final class BatchWriter {
             store.prefetch(held, count);
             for (int index = 0; index < count; index++) {
                 writeNow(held[index]);
-                // It must not keep a large value in the heap.
-                held[index].values = null;
+                
             }
             count = 0;
             lentBytes = 0;
@@ -120,7 +120,7 @@ public final class BatchWriter {
         if (scratch.size() >= change.valueLength()) {
             return change;
         }
-        patch.setKey(change.keys, change.keyFrom, change.keyTo, false);
+        Cell patch = new Cell(change.keys, change.keyFrom, change.keyTo, false);
         patch.setValue(scratch);
         patch.isPatch = true;
         return patch;

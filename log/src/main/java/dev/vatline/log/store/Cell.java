@@ -6,16 +6,19 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. */
+/**
+ * A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. Using one
+ * again would cost more, since the collector needs a memory fence at each reference that is stored in an old object.
+ */
 public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** What a cell with arrays of its own takes, besides their contents. */
     static final int HEAP_BYTES = 80;
 
-    private static final byte[] NO_KEY = {};
+    
 
-    byte[] keys;
-    int keyFrom;
-    int keyTo;
+    final byte[] keys;
+final int keyFrom;
+final int keyTo;
 
     /** Null for a deletion. */
     byte @Nullable [] values;
@@ -24,7 +27,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     int valueTo;
 
     /** Whether there is known to be no older row with this key beneath it. */
-    boolean isFresh;
+    final boolean isFresh;
 
     /** Whether the value is a {@link Patch}. That is only ever so in a batch of the log. */
     boolean isPatch;
@@ -44,14 +47,12 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     }
 
     Cell(byte[] key, byte @Nullable [] value, boolean isFresh) {
-        keys = key;
-        set(key, value, isFresh);
+        this(key, 0, key.length, isFresh);
+setValue(value, 0, value == null ? 0 : value.length);
+ownsArrays = true;
     }
 
-    /** One to be given a row later. */
-    Cell() {
-        this(NO_KEY);
-    }
+    
 
     /** One to search with, or a deletion. */
     Cell(byte[] key) {
@@ -82,24 +83,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return Arrays.copyOfRange(keys, keyFrom, keyTo);
     }
 
-    /** Makes it another row's deletion, so that a cell can be used again. */
-    void setKey(byte[] array, int from, int to, boolean fresh) {
-        keys = array;
-        keyFrom = from;
-        keyTo = to;
-        isFresh = fresh;
-        isPatch = false;
-        ownsArrays = false;
-        hash = 0;
-        setValue(null, 0, 0);
-    }
-
-    /** As {@link #setKey}, with arrays that will never change. */
-    void set(byte[] key, byte @Nullable [] value, boolean fresh) {
-        setKey(key, 0, key.length, fresh);
-        setValue(value, 0, value == null ? 0 : value.length);
-        ownsArrays = true;
-    }
+    
 
     void setValue(byte @Nullable [] array, int from, int to) {
         values = array;
@@ -166,8 +150,11 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     /** Eight bytes of the key after its space, or the next eight, padded with zeros. These sort as keys do, or tie. */
     long keyWord(int number) {
-        long word = 0;
         int from = keyFrom + 1 + number * Long.BYTES;
+        if (from + Long.BYTES <= keyTo) {
+            return PackedRow.wordAt(keys, from);
+        }
+        long word = 0;
         for (int at = from; at < from + Long.BYTES; at++) {
             word = word << Byte.SIZE | (at < keyTo ? keys[at] & 0xFF : 0);
         }

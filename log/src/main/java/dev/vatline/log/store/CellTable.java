@@ -66,9 +66,9 @@ final class CellTable {
     }
 
     @Nullable
-    Cell find(Cell probe, Cell spare) {
+    Cell find(Cell probe) {
         long bucket = buckets[indexOf(probe)];
-        return bucket == 0 ? null : arena.cell((int) bucket, spare);
+        return bucket == 0 ? null : arena.cell((int) bucket);
     }
 
     /** Reads the bucket where the search for a hash starts. */
@@ -133,7 +133,7 @@ final class CellTable {
 
             @Override
             public Cell next() {
-                return Objects.requireNonNull(find(keys.next(), new Cell()));
+                return Objects.requireNonNull(find(keys.next()));
             }
         };
     }

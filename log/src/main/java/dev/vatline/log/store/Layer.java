@@ -11,7 +11,7 @@ final class Layer {
 
     private final @Nullable CellTable[] tables = new CellTable[ReplicaRows.SPACES];
     private final RowArena arena;
-    private final Cell found = new Cell();
+    
     private final int[] addresses = new int[PREFETCHED_CELLS];
 
     /** Keeps the compiler from dropping the reads that only prefetch. */
@@ -70,7 +70,7 @@ final class Layer {
     @Nullable
     Cell find(Cell probe) {
         CellTable table = tables[probe.space()];
-        return table == null ? null : table.find(probe, found);
+        return table == null ? null : table.find(probe);
     }
 
     /**
@@ -91,7 +91,7 @@ final class Layer {
             addresses[index] = table == null ? 0 : table.guessAddress(changes[index].hash);
         }
         for (int index = 0; index < count; index++) {
-            sum += arena.touch(addresses[index]);
+            sum += arena.touch(addresses[index], PackedRow.sizeOf(changes[index]));
         }
         touched = sum;
     }

@@ -38,9 +38,9 @@ public final class OfflineRows implements Rows, Checkpoint {
 
     /** Applies a batch from a replica's log. */
     public void apply(List<byte[]> parts) {
-        Cell cell = Batch.Reader.newCell();
+        
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
-            reader.next(cell);
+            Cell cell = reader.next();
             byte[] key = cell.detachedKey();
             if (cell.isPatch) {
                 BatchApplier.resolve(cell, new Cell(key, get(key), false), new Encoder());

@@ -37,12 +37,7 @@ final class PackedRow {
     }
 
     static Cell read(byte[] rows, int at) {
-        return read(rows, at, new Cell());
-    }
-
-    /** Returns the cell that it is given. */
-    static Cell read(byte[] rows, int at, Cell cell) {
-        cell.setKey(rows, at + HEADER_BYTES, keyEnd(rows, at), isFresh(rows, at));
+        Cell cell = new Cell(rows, at + HEADER_BYTES, keyEnd(rows, at), isFresh(rows, at));
         if ((header(rows, at) & DELETED) == 0) {
             cell.setValue(rows, cell.keyTo, at + size(rows, at));
         }
@@ -69,8 +64,8 @@ final class PackedRow {
             return Arrays.compareUnsigned(keys, from, to, cell.keys, cell.keyFrom, cell.keyTo);
         }
         for (int at = 0; ; at = Math.min(at + Long.BYTES, last)) {
-            long word = (long) WORD.get(keys, from + at);
-            long other = (long) WORD.get(cell.keys, cell.keyFrom + at);
+            long word = wordAt(keys, from + at);
+            long other = wordAt(cell.keys, cell.keyFrom + at);
             if (word != other) {
                 return Long.compareUnsigned(word, other);
             } else if (at == last) {
@@ -79,7 +74,10 @@ final class PackedRow {
         }
     }
 
-    static int header(byte[] rows, int at) {
+    /** Eight bytes, as a number that sorts as they do. */
+static long wordAt(byte[] bytes, int at) { return (long) WORD.get(bytes, at); }
+
+static int header(byte[] rows, int at) {
         return (int) HEADER.get(rows, at);
     }
 

@@ -18,6 +18,9 @@ final class RowArena {
     private static final int SLOT_STEP_BYTES = 16;
     private static final int LARGEST_SLOT_BYTES = 1024;
 
+/** Four reads reach every cache line of so many. */
+private static final int TOUCHED_BYTES = 192;
+
     /** For each size, a stack of free slots. A linked list through the slots would miss the processor's cache at each one. */
     private final int[][] freeSlots = new int[LARGEST_SLOT_BYTES / SLOT_STEP_BYTES + 1][0];
 
@@ -88,23 +91,26 @@ final class RowArena {
 
     /** It is good until its address is removed. */
     Cell cell(int address) {
-        return cell(address, new Cell());
-    }
-
-    /** As {@link #cell(int)}, but a small row is read into a spare cell. */
-    Cell cell(int address, Cell spare) {
+        
         return address < 0
                 ? Objects.requireNonNull(large.get(~address))
-                : PackedRow.read(chunk(address), offset(address), spare);
+                : PackedRow.read(chunk(address), offset(address));
     }
 
     boolean isFresh(int address) {
         return address < 0 ? cell(address).isFresh : PackedRow.isFresh(chunk(address), offset(address));
     }
 
-    /** Reads the start of a cell, for the sake of having it in the processor's cache. */
-    int touch(int address) {
-        return address < 0 ? 0 : PackedRow.header(chunk(address), offset(address));
+    /** Reads from a cell of about this size, for the sake of having it in the processor's cache. */
+    int touch(int address, int sizeBytes) {
+        if (address < 0) {
+            return 0;
+        }
+        byte[] chunk = chunk(address);
+        int first = offset(address);
+        int last = Math.min(first + Math.min(sizeBytes, TOUCHED_BYTES), chunk.length) - 1;
+        int third = (last - first) / 3;
+        return chunk[first] + chunk[first + third] + chunk[last - third] + chunk[last];
     }
 
     boolean hasKeyOf(int address, Cell probe) {
