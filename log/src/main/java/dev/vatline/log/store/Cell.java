@@ -155,8 +155,8 @@ ownsArrays = true;
             return PackedRow.wordAt(keys, from);
         }
         long word = 0;
-        for (int at = from; at < from + Long.BYTES; at++) {
-            word = word << Byte.SIZE | (at < keyTo ? keys[at] & 0xFF : 0);
+        for (int at = from; at < keyTo; at++) {
+            word |= (keys[at] & 0xFFL) << (Byte.SIZE * (from + Long.BYTES - 1 - at));
         }
         return word;
     }

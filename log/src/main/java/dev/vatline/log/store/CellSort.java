@@ -1,29 +1,33 @@
 package dev.vatline.log.store;
 
+import java.util.function.IntFunction;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Puts cells in order. Comparing two of them waits for memory four times, so it sorts numbers instead: each has the
- * first bytes in which the keys differ at all, and then its cell's index. Only ties are compared.
+ * first bits in which the keys differ at all, and then its cell's index. Only ties are compared.
  */
 final class CellSort {
-    /** Keys are told apart by this many of their first bytes, or else compared. */
-    private static final int HEAD_BYTES = 48;
+    /** Keys are told apart by this many of their first {@linkplain Cell#keyWord words}, or else compared. */
+    private static final int HEAD_WORDS = 6;
 
     private CellSort() {}
 
-    static Cell[] sorted(Cell[] cells) {
-        int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(cells.length);
-        int[] positions = varyingPositions(cells, (Long.SIZE - 1 - indexBits) / Byte.SIZE);
-        long[] ranks = new long[cells.length];
-        Arrays.setAll(ranks, index -> pick(cells[index], positions) << indexBits | index);
+    /** @param cells those of one space, by index. Each is asked for three times, and kept only the last time. */
+    static Cell[] sorted(int count, IntFunction<Cell> cells) {
+        int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+        long[] masks = firstBits(varyingBits(count, cells), Long.SIZE - 1 - indexBits);
+        long[] ranks = new long[count];
+        for (int index = 0; index < count; index++) {
+            ranks[index] = pick(cells.apply(index), masks) << indexBits | index;
+        }
         Arrays.sort(ranks);
-
-        Cell[] sorted = new Cell[cells.length];
-        Arrays.setAll(sorted, index -> cells[(int) (ranks[index] & ((1L << indexBits) - 1))]);
-        for (int start = 0, end = 1; start < sorted.length; start = end++) {
-            while (end < sorted.length && ranks[end] >> indexBits == ranks[start] >> indexBits) {
+        Cell[] sorted = new Cell[count];
+        for (int index = 0; index < count; index++) {
+            sorted[index] = cells.apply((int) (ranks[index] & ((1L << indexBits) - 1)));
+        }
+        for (int start = 0, end = 1; start < count; start = end++) {
+            while (end < count && ranks[end] >> indexBits == ranks[start] >> indexBits) {
                 end++;
             }
             Arrays.sort(sorted, start, end);
@@ -31,32 +35,39 @@ final class CellSort {
         return sorted;
     }
 
-    private static int[] varyingPositions(Cell[] cells, int limit) {
-        byte[] first = Arrays.copyOf(cells.length == 0 ? new byte[0] : cells[0].key(), HEAD_BYTES);
-        boolean[] varies = new boolean[HEAD_BYTES];
-        int longest = Math.min(HEAD_BYTES, cells.length == 0 ? 0 : cells[0].keyLength());
-        for (Cell cell : cells) {
-            longest = Math.clamp(cell.keyLength(), longest, HEAD_BYTES);
-            for (int position = 0; position < longest; position++) {
-                varies[position] |= byteAt(cell, position) != first[position];
+    private static long[] varyingBits(int count, IntFunction<Cell> cells) {
+        long[] first = new long[HEAD_WORDS];
+        long[] masks = new long[HEAD_WORDS];
+        for (int index = 0; index < count; index++) {
+            Cell cell = cells.apply(index);
+            for (int word = 0; word < HEAD_WORDS; word++) {
+                long bits = cell.keyWord(word);
+                first[word] = index == 0 ? bits : first[word];
+                masks[word] |= bits ^ first[word];
             }
         }
-        return IntStream.range(0, HEAD_BYTES)
-                .filter(position -> varies[position])
-                .limit(limit)
-                .toArray();
+        return masks;
     }
 
-    private static long pick(Cell key, int[] positions) {
+    /** Clears all but the first few bits that are set. */
+    private static long[] firstBits(long[] masks, int limit) {
+        int left = limit;
+        for (int word = 0; word < masks.length; word++) {
+            while (Long.bitCount(masks[word]) > left) {
+                masks[word] -= Long.lowestOneBit(masks[word]);
+            }
+            left -= Long.bitCount(masks[word]);
+        }
+        return masks;
+    }
+
+    private static long pick(Cell key, long[] masks) {
         long picked = 0;
-        for (int position : positions) {
-            picked = picked << Byte.SIZE | (byteAt(key, position) & 0xFF);
+        for (int word = 0; word < masks.length; word++) {
+            if (masks[word] != 0) {
+                picked = picked << Long.bitCount(masks[word]) | Long.compress(key.keyWord(word), masks[word]);
+            }
         }
         return picked;
-    }
-
-    /** A short key is padded with zeros, which can make a tie but never a wrong order. */
-    private static byte byteAt(Cell key, int position) {
-        return position < key.keyLength() ? key.keys[key.keyFrom + position] : 0;
     }
 }

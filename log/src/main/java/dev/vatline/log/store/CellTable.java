@@ -116,8 +116,7 @@ final class CellTable {
             ordered = new TreeSet<>();
         }
         if (scanned.add(from, to)) {
-            for (Cell cell : CellSort.sorted(
-                    Arrays.stream(cells()).filter(scanned::covers).toArray(Cell[]::new))) {
+            for (Cell cell : sorted(Arrays.stream(addresses()).filter(address -> scanned.covers(arena.cell(address))).toArray())) {
                 addToOrder(cell);
             }
         }
@@ -140,10 +139,11 @@ final class CellTable {
 
     /** Another thread may call this once the table is no longer written. */
     Cell[] sorted() {
-        return CellSort.sorted(cells());
-    }
+        return sorted(addresses()); }
 
-    private Cell[] cells() {
+private Cell[] sorted(int[] addresses) { return CellSort.sorted(addresses.length, index -> arena.cell(addresses[index])); }
+
+private int[] addresses() {
         // In the order of their addresses, cells are read from memory in one sweep.
         int[] addresses = new int[size];
         int count = 0;
@@ -153,9 +153,7 @@ final class CellTable {
             }
         }
         Arrays.sort(addresses);
-        Cell[] cells = new Cell[size];
-        Arrays.setAll(cells, index -> arena.cell(addresses[index]));
-        return cells;
+        return addresses;
     }
 
     private void added(Cell change) {

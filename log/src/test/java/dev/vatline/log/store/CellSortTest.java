@@ -30,7 +30,7 @@ final class CellSortTest {
             }
             List<Cell> shuffled = new ArrayList<>(cells);
             Collections.shuffle(shuffled, random);
-            assertThat(CellSort.sorted(shuffled.toArray(Cell[]::new))).isEqualTo(cells.toArray(Cell[]::new));
+            assertThat(CellSort.sorted(shuffled.size(), shuffled::get)).isEqualTo(cells.toArray(Cell[]::new));
         }
     }
 }
