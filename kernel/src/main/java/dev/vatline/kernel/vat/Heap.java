@@ -130,17 +130,15 @@ public final class Heap {
             store.savedSizes.objectRowChangedUnread(vat);
         }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
-        if (row != null) {
-            lastAbsent = null;
+        boolean wasRead = !isAbsent && recent.remove(whole);
+if (row != null) { lastAbsent = null;
             byte[] bytes = store.encode(row, Value::write);
-            recent.put(whole, bytes);
-            if (isAbsent) {
+            if (wasRead) { recent.add(whole, bytes); } if (isAbsent) {
                 store.rowsToChange().insert(whole, bytes);
             } else {
                 store.rowsToChange().put(whole, bytes);
             }
         } else if (!isAbsent) {
-            recent.put(whole, null);
             store.rowsToChange().delete(whole);
         }
     }
@@ -154,7 +152,7 @@ public final class Heap {
             store.savedSizes.objectRowChangedUnread(vat);
         }
         lastAbsent = null;
-        recent.put(whole, null);
+        var _ = recent.remove(whole);
         if (bytes == null) {
             store.rowsToChange().delete(whole);
         } else {
@@ -202,7 +200,7 @@ public final class Heap {
             lastAbsent = row == null ? whole : lastAbsent;
             return row;
         }
-        recent.put(whole, bytes);
+        recent.add(whole, bytes);
         return Decoder.whole(bytes, Value::read);
     }
 

@@ -1,78 +1,90 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.wire.Value;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Hashes;
-import dev.vatline.wire.Value;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * The small rows of objects that were read or written last. It holds nothing that the store does not. A row is one
- * array, in one of the few places that its key's hash allows, so finding it touches little memory.
+ * The small rows of objects that were read last. It holds nothing that the store does not. A key's hash chooses a <em>set</em>, which is
+ * a short stretch of one array. So finding a row waits for memory once, and the collector has nothing to copy.
  */
 final class RecentRows {
-    private static final int LARGEST_BYTES = 255;
-    private static final int WAYS = 8;
+    private static final int SET_BYTES = 256;
+    private static final int USUAL_ROW_BYTES = 64;
 
-    /** The length of a key, the key, and the stored value. Within a set, the newest is first. */
-    private final byte[] @Nullable [] rows;
+    /** A row is the lengths of its key and its stored value, and then both. */
+    private static final int HEADER_BYTES = 2;
 
-    private final short[] tags;
+    private static final int ABSENT = -1;
+
+    private final int mostBytes;
+
+    /** In each set the newest row is first, and a zero follows the last. */
+    private byte[] sets = new byte[SET_BYTES];
+
+    private int droppedBytes;
 
     RecentRows(int capacity) {
-        rows = new byte[Math.max(WAYS, Integer.highestOneBit(capacity))][];
-        tags = new short[rows.length];
+        mostBytes = Integer.highestOneBit(capacity) * USUAL_ROW_BYTES;
     }
 
     @Nullable
     Value get(byte[] key) {
-        int index = find(key, Hashes.of(key, 0, key.length));
-        byte[] row = index < 0 ? null : rows[index];
-        return row == null ? null : Value.read(new Decoder(row, 1 + key.length, row.length - 1 - key.length));
+        int row = find(setOf(key), key);
+        return row == ABSENT ? null : Value.read(new Decoder(sets, row + HEADER_BYTES + key.length, sets[row + 1] & 0xFF));
     }
 
-    /** Notes a row's stored value, or that it has none. */
-    void put(byte[] key, byte @Nullable [] value) {
-        int hash = Hashes.of(key, 0, key.length);
-        int found = find(key, hash);
-        int first = firstOfSet(hash);
-        int last = first + WAYS - 1;
-        if (found >= 0) {
-            move(found + 1, found, last - found);
-            rows[last] = null;
+    /** Notes the stored value of a row that it does not have. */
+    void add(byte[] key, byte[] value) {
+        int rowBytes = HEADER_BYTES + key.length + value.length;
+        if (rowBytes >= SET_BYTES) {
+            return;
         }
-        if (value != null && key.length + value.length <= LARGEST_BYTES) {
-            byte[] row = new byte[1 + key.length + value.length];
-            row[0] = (byte) key.length;
-            System.arraycopy(key, 0, row, 1, key.length);
-            System.arraycopy(value, 0, row, 1 + key.length, value.length);
-            move(first, first + 1, WAYS - 1);
-            rows[first] = row;
-            tags[first] = tag(hash);
+        if (sets.length < mostBytes && droppedBytes > sets.length / 4) {
+            sets = new byte[2 * sets.length];
+            droppedBytes = 0;
         }
+        int set = setOf(key);
+        int end = set;
+        while (sets[end] != 0 && after(end) + rowBytes < set + SET_BYTES) {
+            end = after(end);
+        }
+        droppedBytes += sets[end] == 0 ? 0 : after(end) - end;
+        System.arraycopy(sets, set, sets, set + rowBytes, end - set);
+        sets[end + rowBytes] = 0;
+        sets[set] = (byte) key.length;
+        sets[set + 1] = (byte) value.length;
+        System.arraycopy(key, 0, sets, set + HEADER_BYTES, key.length);
+        System.arraycopy(value, 0, sets, set + HEADER_BYTES + key.length, value.length);
     }
 
-    private int find(byte[] key, int hash) {
-        int first = firstOfSet(hash);
-        for (int index = first; index < first + WAYS; index++) {
-            byte[] row = tags[index] == tag(hash) ? rows[index] : null;
-            if (row != null && Arrays.equals(row, 1, 1 + (row[0] & 0xFF), key, 0, key.length)) {
-                return index;
+    /** Returns whether it had the row. */
+    boolean remove(byte[] key) {
+        int set = setOf(key);
+        int row = find(set, key);
+        if (row != ABSENT) {
+            System.arraycopy(sets, after(row), sets, row, set + SET_BYTES - after(row));
+        }
+        return row != ABSENT;
+    }
+
+    private int find(int set, byte[] key) {
+        for (int row = set; sets[row] != 0; row = after(row)) {
+            int keyEnd = row + HEADER_BYTES + (sets[row] & 0xFF);
+            if (sets[keyEnd - 1] == key[key.length - 1] && Arrays.equals(sets, row + HEADER_BYTES, keyEnd, key, 0, key.length)) {
+                return row;
             }
         }
-        return -1;
+        return ABSENT;
     }
 
-    private void move(int from, int to, int length) {
-        System.arraycopy(rows, from, rows, to, length);
-        System.arraycopy(tags, from, tags, to, length);
+    private int after(int row) {
+        return row + HEADER_BYTES + (sets[row] & 0xFF) + (sets[row + 1] & 0xFF);
     }
 
-    private int firstOfSet(int hash) {
-        return hash & (rows.length - WAYS);
-    }
-
-    private static short tag(int hash) {
-        return (short) (hash >>> Short.SIZE);
+    private int setOf(byte[] key) {
+        return Hashes.of(key, 0, key.length) & (sets.length - SET_BYTES);
     }
 }

@@ -24,14 +24,15 @@ class RecentRowsTest {
             int row = dice.nextInt(100);
             byte[] key = ("key " + row).repeat(1 + row % 20).getBytes(StandardCharsets.UTF_8);
             Value found = recent.get(key);
-            if (found != null || capacity > 1000) {
+            if (found != null) {
                 assertThat(found).isEqualTo(small.get(row));
             }
             int kind = dice.nextInt(4);
             Value value = kind == 0 ? null : padded("step " + step, kind == 1 ? 300 : 20);
             Encoder out = new Encoder();
             Optional.ofNullable(value).ifPresent(it -> it.write(out));
-            recent.put(key, value == null ? null : out.finish());
+            assertThat(recent.remove(key)).isEqualTo(found != null);
+if (value != null) { recent.add(key, out.finish()); }
             small.put(row, kind < 2 ? null : value);
             assertThat(recent.get(key)).isEqualTo(small.get(row));
         }
