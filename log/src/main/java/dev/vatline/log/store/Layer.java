@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import java.util.Objects;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.Stream;
@@ -12,7 +13,9 @@ final class Layer {
     private final @Nullable CellTable[] tables = new CellTable[ReplicaRows.SPACES];
     private final RowArena arena;
     
-    private final int[] addresses = new int[PREFETCHED_CELLS];
+    private final int[] spaces = new int[PREFETCHED_CELLS];
+private final int[] hashes = new int[PREFETCHED_CELLS];
+private final int[] lines = new int[PREFETCHED_CELLS * RowArena.MOST_LINES];
 
     /** Keeps the compiler from dropping the reads that only prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -78,22 +81,25 @@ final class Layer {
      * its bucket and once for its cell. In loops this short, those waits overlap.
      */
     void prefetch(Cell[] changes, int count) {
-        for (int index = 0; index < count; index++) {
-            changes[index].keyHash();
-        }
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            CellTable table = tables[changes[index].space()];
-            sum += table == null ? 0 : table.touchBucket(changes[index].hash);
-        }
-        for (int index = 0; index < count; index++) {
-            CellTable table = tables[changes[index].space()];
-            addresses[index] = table == null ? 0 : table.guessAddress(changes[index].hash);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += arena.touch(addresses[index], PackedRow.sizeOf(changes[index]));
-        }
-        touched = sum;
+        int known = 0;
+for (int index = 0; index < count; index++) {
+  spaces[known] = changes[index].space();
+  hashes[known] = changes[index].keyHash();
+  known += tables[spaces[known]] == null ? 0 : 1;
+}
+long sum = 0;
+for (int index = 0; index < known; index++) {
+  sum += Objects.requireNonNull(tables[spaces[index]]).touchBucket(hashes[index]);
+}
+int lineCount = 0;
+for (int index = 0; index < count; index++) {
+  Cell change = changes[index];
+  CellTable table = change.isFresh ? null : tables[change.space()];
+  if (table != null) {
+    lineCount = RowArena.listLines(table.guessAddress(change.hash), PackedRow.sizeOf(change), lines, lineCount);
+  }
+}
+touched = sum + arena.touch(lines, lineCount);
     }
 
     /** As {@link CellTable#write}. */
