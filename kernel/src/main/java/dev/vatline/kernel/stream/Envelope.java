@@ -1,5 +1,6 @@
 package dev.vatline.kernel.stream;
 
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.flow.Costs;
@@ -15,12 +16,21 @@ import org.jspecify.annotations.Nullable;
  * the frame are described in terms of it.
  */
 public final class Envelope {
+/** A call or an answer that costs less is encoded at once. By the seal it would have left the processor's cache. */
+private static final int SMALL_COST = 2048;
+
     private final int receiver;
     private final long position;
     private final long[] after;
     private final long flow;
     private @Nullable Frame frame;
     private long roughCost;
+
+/** Null unless it goes to another kernel. */
+private @Nullable Encoder encoder;
+
+private byte @Nullable [] encoded;
+
     private boolean isStranded;
 
     Envelope(int receiver, long position, long[] after, long flow) {
@@ -47,7 +57,9 @@ public final class Envelope {
         return isStranded || (frame instanceof MoveFrame.Detour detour && detour.isStranded());
     }
 
-    void strand() {
+    Envelope encodingWith(Encoder spare) { encoder = spare; return this; }
+
+void strand() {
         isStranded = true;
     }
 
@@ -69,11 +81,12 @@ public final class Envelope {
     public long fill(Frame contents) {
         frame = contents;
         roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
+if (encoder != null && roughCost < SMALL_COST && (contents instanceof Call || contents instanceof Frame.Resolved)) { write(encoder); encoded = encoder.finish(); }
         return position;
     }
 
     void write(Encoder out) {
-        frame().write(out.names(after));
+        if (encoded == null) { frame().write(out.names(after)); } else { out.raw(encoded, 0, encoded.length); }
     }
 
     /** Reads the frames of a bundle, which must be all that is left. */
