@@ -161,10 +161,10 @@ ownsArrays = true;
         return word;
     }
 
-    /** Never zero. */
+    /** Its two highest bits are set. */
     int keyHash() {
         if (hash == 0) {
-            hash = Hashes.of(keys, keyFrom, keyTo) | Integer.MIN_VALUE;
+            hash = Hashes.of(keys, keyFrom, keyTo) | 0xC000_0000;
         }
         return hash;
     }

@@ -13,7 +13,10 @@ final class CellTable {
     private static final int ORDERED_KEY_BYTES = 96;
 
     private static final int MOST_UNSCANNED_LAYERS = 4;
-    private static final int MOST_UNORDERED = 1024;
+    private static final int MOST_UNORDERED = 4096;
+
+/** This bit of a bucket's hash is cleared once its key has been put in order. */
+private static final long UNORDERED = 1L << 62;
 
     private final RowArena arena;
 
@@ -79,7 +82,7 @@ final class CellTable {
     /** The address of a cell that probably has this hash's key, or else zero. It reads no cell. */
     int guessAddress(int hash) {
         int index = hash & (buckets.length - 1);
-        while (buckets[index] != 0 && (int) (buckets[index] >>> Integer.SIZE) != hash) {
+        while (buckets[index] != 0 && hashOf(buckets[index]) != hash) {
             index = after(index);
         }
         return (int) buckets[index];
@@ -103,7 +106,8 @@ final class CellTable {
             }
             return false;
         }
-        buckets[index] = (long) change.keyHash() << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
+        long hash = old == 0 ? change.keyHash() : old >>> Integer.SIZE;
+buckets[index] = hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
         if (old == 0) {
             added(change);
         }
@@ -189,7 +193,7 @@ private int[] addresses() {
         for (int next = 0; next < unorderedCount; next++) {
             int hash = unordered[next];
             for (int index = hash & (buckets.length - 1); buckets[index] != 0; index = after(index)) {
-                if ((int) (buckets[index] >>> Integer.SIZE) == hash) {
+                if (hashOf(buckets[index]) == hash) {
                     addToOrder(arena.cell((int) buckets[index]));
                 }
             }
@@ -200,12 +204,14 @@ private int[] addresses() {
     private void addToOrder(Cell cell) {
         if (ordered != null && scanned.covers(cell) && ordered.add(new Cell(cell.detachedKey()))) {
             orderedBytes += ORDERED_KEY_BYTES + cell.keyLength();
+buckets[indexOf(cell)] &= ~UNORDERED;
         }
     }
 
     /** Moves later buckets back, so that none is cut off from where its search starts. */
     private void remove(int index, Cell key) {
-        int mask = buckets.length - 1;
+        if (ordered != null && (buckets[index] & UNORDERED) == 0 && ordered.remove(key)) { orderedBytes -= ORDERED_KEY_BYTES + key.keyLength(); }
+int mask = buckets.length - 1;
         int hole = index;
         for (int next = after(hole); buckets[next] != 0; next = after(next)) {
             if (((next - homeOf(buckets[next])) & mask) >= ((next - hole) & mask)) {
@@ -215,9 +221,6 @@ private int[] addresses() {
         }
         buckets[hole] = 0;
         size--;
-        if (ordered != null && scanned.covers(key) && ordered.remove(key)) {
-            orderedBytes -= ORDERED_KEY_BYTES + key.keyLength();
-        }
     }
 
     /** The bucket that has a key, or else the empty one that it would take. */
@@ -225,15 +228,16 @@ private int[] addresses() {
         int hash = probe.keyHash();
         int index = hash & (buckets.length - 1);
         for (long bucket; (bucket = buckets[index]) != 0; index = after(index)) {
-            if ((int) (bucket >>> Integer.SIZE) == hash && arena.hasKeyOf((int) bucket, probe)) {
+            if (hashOf(bucket) == hash && arena.hasKeyOf((int) bucket, probe)) {
                 break;
             }
         }
         return index;
     }
 
-    private int homeOf(long bucket) {
-        return (int) (bucket >>> Integer.SIZE) & (buckets.length - 1);
+    private static int hashOf(long bucket) { return (int) ((bucket | UNORDERED) >>> Integer.SIZE); }
+
+private int homeOf(long bucket) { return hashOf(bucket) & (buckets.length - 1);
     }
 
     private int after(int index) {
