@@ -93,7 +93,7 @@ public final class SavedSizes {
     /** Follows a write to one of the {@link #SPACES} whose major keys are vats. */
     public void tableRowChanged(Space space, long holder, int rows, long bytes) {
         if ((rows != 0 || bytes != 0) && isListed(holder)) {
-            Counts counts = counters.edit(holder);
+            Counts counts = space == Space.STATES && rows != 0 ? counters.edit(holder) : counters.editUsual(holder);
             counts.objects += space == Space.STATES ? rows : 0;
             counts.references += space == Space.ENTRIES ? rows : 0;
             counts.continuations += space == Space.CONTINUATIONS ? rows : 0;

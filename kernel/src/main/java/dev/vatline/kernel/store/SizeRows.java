@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the counters of {@link SavedSizes}. Nearly every turn changes its vat's, so a batch that changes many vats writes them all
- * in one <em>note</em>, and their own rows only now and then. A vat's latest note overrides its row, which it always has too.
+ * in one <em>note</em>, and their own rows only now and then. A vat's notes override its row, which it always has too.
+ * The first has all its counters, and most later ones only a few.
  */
 final class SizeRows {
     static final class Counts {
@@ -34,6 +35,9 @@ final class SizeRows {
         private boolean isChanged;
         private boolean isNewerThanRow;
 
+/** Whether a note has all that {@link #writeUsual} leaves out. */
+private boolean isRestNoted;
+
         boolean isZero() {
             return (objects | references | continuations | rows | sampledRows | steps.length) == 0;
         }
@@ -47,7 +51,21 @@ final class SizeRows {
             }
         }
 
-        static Counts read(Decoder in) {
+        /** What most turns change: their steps and references, and the size of what is saved. */
+private void writeUsual(Encoder out) {
+  out.number(references).number(continuations).number(bytes);
+  for (int index = 1; index < steps.length; index += 2) { out.number(steps[index]); }
+}
+
+private Counts readUsual(Decoder in) {
+  references = in.number();
+  continuations = in.number();
+  bytes = in.number();
+  for (int index = 1; index < steps.length; index += 2) { steps[index] = in.number(); }
+  return this;
+}
+
+static Counts read(Decoder in) {
             Counts counts = new Counts();
             counts.objects = in.number();
             counts.references = in.number();
@@ -76,7 +94,12 @@ final class SizeRows {
     /** So they are when no counter has changed for this many seals. */
     private static final int QUIET_SEALS = 4;
 
-    private record Change(long vat, Counts counts) {}
+    private record Change(long vat, Counts counts) {
+void note(Encoder out) {
+  out.name(vat).flag(counts.isRestNoted);
+  if (counts.isRestNoted) { counts.writeUsual(out); } else { counts.write(out); }
+  counts.isRestNoted = true;
+} }
 
     private final Store store;
     private final Table<Counts> table;
@@ -120,7 +143,10 @@ final class SizeRows {
         return counts != null ? counts : table.peek(vat, 0);
     }
 
-    Counts edit(long vat) {
+    Counts edit(long vat) { Counts counts = editUsual(vat); counts.isRestNoted = false; return counts; }
+
+/** For a change to nothing but references, continuations, bytes or the count of an object's steps. */
+Counts editUsual(long vat) {
         Counts counts = peek(vat);
         counts = counts != null ? counts : table.add(vat, 0, new Counts());
         if (!counts.isChanged) {
@@ -154,7 +180,7 @@ final class SizeRows {
         }
         if (isNoted) {
             byte[] note = new Encoder(1024)
-                    .list(changes, (it, out) -> it.counts.write(out.name(it.vat)))
+                    .list(changes, Change::note)
                     .finish();
             notedBytes += note.length;
             store.rowsToChange().insert(noteKey(notes++), note);
@@ -166,7 +192,7 @@ final class SizeRows {
 
     private void writeRows() {
         newerThanRows.forEach((vat, counts) -> {
-            counts.isNewerThanRow = false;
+            counts.isNewerThanRow = false; counts.isRestNoted = false;
             if (counts.isZero()) {
                 table.remove(vat, 0);
             } else {
@@ -185,6 +211,9 @@ final class SizeRows {
     }
 
     private static void readNote(Decoder in, Map<Long, Counts> byVat) {
-        in.list(from -> new Change(from.name(), Counts.read(from))).forEach(it -> byVat.put(it.vat, it.counts));
+        for (int left = in.count(); left > 0; left--) {
+  long vat = in.name();
+  byVat.put(vat, in.flag() ? Objects.requireNonNull(byVat.get(vat)).readUsual(in) : Counts.read(in));
+}
     }
 }

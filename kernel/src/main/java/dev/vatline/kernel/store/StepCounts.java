@@ -24,10 +24,10 @@ public final class StepCounts {
 
     /** Returns how many the object then has. */
     public long add(long vat, long object, int change) {
-        Counts counts = counters.edit(vat);
+        Counts counts = counters.editUsual(vat);
         int index = indexOf(counts.steps, object);
         if (index == counts.steps.length) {
-            counts.steps = Arrays.copyOf(counts.steps, index + 2);
+            counters.edit(vat).steps = Arrays.copyOf(counts.steps, index + 2);
             counts.steps[index] = object;
         }
         long[] steps = counts.steps;
@@ -35,7 +35,7 @@ public final class StepCounts {
         steps[index + 1] = count;
         if (count == 0) {
             System.arraycopy(steps, steps.length - 2, steps, index, 2);
-            counts.steps = Arrays.copyOf(steps, steps.length - 2);
+            counters.edit(vat).steps = Arrays.copyOf(steps, steps.length - 2);
         }
         return count;
     }

@@ -51,7 +51,8 @@ public final class Vat {
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;
-        this.program = program;
+        // Each turn finds its program by this name, which then needs no comparing.
+this.program = program.intern();
         this.isSession = isSession;
     }
 
