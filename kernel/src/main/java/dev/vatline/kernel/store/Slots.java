@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class Slots<V> {
     private static final int FIRST_BUCKETS = 8;
 
-    /** One cached row. */
+    /** A search that passes another key's slot waits for memory once more. */
+private static final int BUCKETS_FOR_A_SLOT = 5;
+
+/** One cached row. */
     static final class Slot<V> {
         static final int CLEAN = -1;
 
@@ -68,7 +71,7 @@ final class Slots<V> {
 
     /** Adds a slot for a key that has none. */
     Slot<V> add(long major, long minor) {
-        if (++size > buckets.length / 2) {
+        if (++size > buckets.length / BUCKETS_FOR_A_SLOT) {
             rehash(buckets.length * 2);
         }
         Slot<V> slot = new Slot<>(major, minor);
