@@ -114,7 +114,10 @@ public final class FairQueue<F extends FairQueue.Flow> {
         }
     }
 
-    /** The flow that was taken. */
+    /** The light flows that wait, roughly in their order. */
+public Iterable<F> upcoming() { return light; }
+
+/** The flow that was taken. */
     public F serving() {
         return Objects.requireNonNull(serving);
     }

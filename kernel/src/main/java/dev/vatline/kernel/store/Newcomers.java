@@ -25,11 +25,12 @@ final class Newcomers<V> {
     }
 
     /** The rows that are still cached, and whose time to be used has run out. */
-    List<Slot<V>> takeUnused(long nowMillis) {
+    List<Slot<V>> takeUnused(long nowMillis, Probes probes) {
         if (nowMillis - sinceMillis < PERIOD_MILLIS) {
             return List.of();
         }
-        List<Slot<V>> unused = earlier.stream()
+        Slots.touchAll(earlier, probes);
+List<Slot<V>> unused = earlier.stream()
                 .filter(slot -> slot.isUnproven && slot.value != null)
                 .toList();
         earlier = present;

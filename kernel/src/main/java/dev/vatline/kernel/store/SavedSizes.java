@@ -33,7 +33,10 @@ public final class SavedSizes {
         counters = new SizeRows(store);
     }
 
-    /** Whether another flush should follow soon, even if nothing changes. */
+    /** Brings some vats' counters into the processor's cache. */
+public void prefetch(Probes vats) { counters.prefetch(vats); }
+
+/** Whether another flush should follow soon, even if nothing changes. */
     public boolean wantsFlush() {
         return counters.hasNotes();
     }

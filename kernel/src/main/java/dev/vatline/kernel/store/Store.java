@@ -37,6 +37,7 @@ public final class Store {
     public final SavedSizes savedSizes;
 
     final Blobs blobs;
+final Probes probes = new Probes();
 
     private final int kernel;
     private final Rows rows;

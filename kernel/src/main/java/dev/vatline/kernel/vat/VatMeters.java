@@ -26,7 +26,7 @@ public final class VatMeters {
     /** One vat's counts in one period. */
     static final class Meter {
         private long calls;
-        private long nanos;
+        long nanos;
     }
 
     private final Vats vats;
