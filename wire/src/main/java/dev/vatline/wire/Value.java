@@ -61,12 +61,7 @@ public final class Value {
         return contentBytes() + Long.BYTES * references.length;
     }
 
-    /** Reads from the middle and the end of its bytes, for the sake of having a small value in the processor's cache. */
-public int touch() {
- return content instanceof byte[] bytes && bytes.length > 0 ? bytes[bytes.length >> 2] + bytes[bytes.length >> 1] + bytes[(bytes.length >> 2) * 3] + bytes[bytes.length - 1] : 0;
-}
-
-public void write(Encoder out) {
+    public void write(Encoder out) {
         if (content instanceof byte[] bytes) {
             out.bytes(bytes);
         } else {

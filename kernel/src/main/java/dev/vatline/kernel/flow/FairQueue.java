@@ -114,10 +114,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
         }
     }
 
-    /** The light flows that wait, roughly in their order. */
-public Iterable<F> upcoming() { return light; }
-
-/** The flow that was taken. */
+    /** The flow that was taken. */
     public F serving() {
         return Objects.requireNonNull(serving);
     }

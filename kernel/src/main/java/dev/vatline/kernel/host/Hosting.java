@@ -142,7 +142,8 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
-        Lookahead lookahead = new Lookahead(store, agenda);
+        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
+        vats.firstMail = lookahead::expect;
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
                 vats,

@@ -43,7 +43,7 @@ public final class CLists {
     public CLists(Store store, Handles handles) {
         this.store = store;
         this.handles = handles;
-        entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry).prefetching(entry -> entry.handle.home + (int) entry.handle.refill);
+        entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
                 (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),
@@ -64,7 +64,9 @@ public final class CLists {
         return entry == null ? null : entry.outcome;
     }
 
-    
+    public @Nullable Entry cached(long holder, long name) {
+        return entries.cached(holder, name);
+    }
 
     public @Nullable Entry edit(long holder, long name) {
         return entries.edit(holder, name);

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.store;
 
-import java.util.Iterator;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.FairQueue;
@@ -114,12 +113,7 @@ public final class Agenda {
         return lane;
     }
 
-    /** Adds the flows that will have the next tasks, until there are {@code limit} keys. */
-public void listUpcoming(Probes flows, int limit) {
-  for (Iterator<Lane> next = lanes.upcoming().iterator(); flows.size() < limit && next.hasNext(); ) { flows.add(next.next().id, 0); }
-}
-
-public long size() {
+    public long size() {
         return stored.size() + newTasks;
     }
 

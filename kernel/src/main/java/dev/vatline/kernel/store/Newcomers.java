@@ -25,12 +25,11 @@ final class Newcomers<V> {
     }
 
     /** The rows that are still cached, and whose time to be used has run out. */
-    List<Slot<V>> takeUnused(long nowMillis, Probes probes) {
+    List<Slot<V>> takeUnused(long nowMillis) {
         if (nowMillis - sinceMillis < PERIOD_MILLIS) {
             return List.of();
         }
-        Slots.touchAll(earlier, probes);
-List<Slot<V>> unused = earlier.stream()
+        List<Slot<V>> unused = earlier.stream()
                 .filter(slot -> slot.isUnproven && slot.value != null)
                 .toList();
         earlier = present;

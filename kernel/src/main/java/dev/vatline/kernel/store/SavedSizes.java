@@ -33,10 +33,7 @@ public final class SavedSizes {
         counters = new SizeRows(store);
     }
 
-    /** Brings some vats' counters into the processor's cache. */
-public void prefetch(Probes vats) { counters.prefetch(vats); }
-
-/** Whether another flush should follow soon, even if nothing changes. */
+    /** Whether another flush should follow soon, even if nothing changes. */
     public boolean wantsFlush() {
         return counters.hasNotes();
     }

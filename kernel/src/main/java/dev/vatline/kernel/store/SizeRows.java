@@ -143,12 +143,7 @@ void note(Encoder out) {
         return counts != null ? counts : table.peek(vat, 0);
     }
 
-    void prefetch(Probes vats) {
-  List<@Nullable Counts> found = table.prefetch(vats);
-  for (int index = 0; index < found.size(); index++) { Counts counts = found.get(index); vats.touched(counts == null ? 0 : counts.steps.length); }
-}
-
-Counts edit(long vat) { Counts counts = editUsual(vat); counts.isRestNoted = false; return counts; }
+    Counts edit(long vat) { Counts counts = editUsual(vat); counts.isRestNoted = false; return counts; }
 
 /** For a change to nothing but references, continuations, bytes or the count of an object's steps. */
 Counts editUsual(long vat) {

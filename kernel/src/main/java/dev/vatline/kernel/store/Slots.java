@@ -1,6 +1,5 @@
 package dev.vatline.kernel.store;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Slots<V> {
     private static final int FIRST_BUCKETS = 8;
 
-/** Comparing a reference with this has it read, and the processor always guesses the outcome. */
-private static final Slot<?> NO_SLOT = new Slot<>(0, 0);
-
-    /** One cached row. */
     /** A search that passes another key's slot waits for memory once more. */
 private static final int BUCKETS_FOR_A_SLOT = 5;
 
@@ -61,46 +56,14 @@ private static final int BUCKETS_FOR_A_SLOT = 5;
         return (int) (mixed >>> 32) + (int) (minor & 63);
     }
 
-    /** Fetches the slots of some keys together, and returns their values, with null for each that has none. */
-List<@Nullable V> prefetch(Probes keys) {
-  touchChains(keys);
-  List<@Nullable V> values = new ArrayList<>(keys.count);
-  for (int index = 0; index < keys.count; index++) {
-    Slot<V> slot = find(keys.buckets[index], keys.majors[index], keys.minors[index]);
-    values.add(slot == null ? null : slot.value);
-  }
-  return values;
-}
-
-/** Fetches the buckets of some keys together, and then the first two slots of each. */
-@SuppressWarnings("ReferenceEquality")
-void touchChains(Probes keys) {
-  int[] indexes = keys.buckets;
-  for (int index = 0; index < keys.count; index++) { indexes[index] = bucket(keys.majors[index], keys.minors[index]); }
-  long sum = 0;
-  for (int index = 0; index < keys.count; index++) { sum += buckets[indexes[index]] == NO_SLOT ? 1 : 0; }
-  for (int index = 0; index < keys.count; index++) { sum += touch(buckets[indexes[index]]); }
-  for (int index = 0; index < keys.count; index++) {
-    Slot<V> first = buckets[indexes[index]];
-    sum += first == null ? 0 : touch(first.next);
-  }
-  keys.touched(sum);
-}
-
-static <V> void touchAll(List<? extends @Nullable Slot<V>> slots, Probes sink) {
-for (int index = 0; index < slots.size(); index++) { sink.touched(touch(slots.get(index))); } }
-
-@SuppressWarnings("ReferenceEquality") private static long touch(@Nullable Slot<?> slot) { return slot == null || slot.next == NO_SLOT ? 0 : slot.major; }
-
-private @Nullable Slot<V> find(int bucket, long major, long minor) {
-  Slot<V> slot = buckets[bucket];
-  while (slot != null && (slot.major != major || slot.minor != minor)) { slot = slot.next; }
-  return slot;
-}
-
-@Nullable Slot<V> get(long major, long minor) {
- Slot<V> slot = find(bucket(major, minor), major, minor);
- if (slot != null) { slot.wasUsed = true;
+    @Nullable
+    Slot<V> get(long major, long minor) {
+        Slot<V> slot = buckets[bucket(major, minor)];
+        while (slot != null && (slot.major != major || slot.minor != minor)) {
+            slot = slot.next;
+        }
+        if (slot != null) {
+            slot.wasUsed = true;
             slot.isUnproven = false;
         }
         return slot;

@@ -37,7 +37,6 @@ public final class Store {
     public final SavedSizes savedSizes;
 
     final Blobs blobs;
-final Probes probes = new Probes();
 
     private final int kernel;
     private final Rows rows;

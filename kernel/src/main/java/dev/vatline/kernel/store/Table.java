@@ -36,7 +36,7 @@ public final class Table<V> {
     private final Newcomers<V> newcomers = new Newcomers<>();
 
     /** A row that came and went leaves a null, so that flushing need not fetch it from memory again. */
-    private List<@Nullable Slot<V>> dirty = new ArrayList<>();
+    private final List<@Nullable Slot<V>> dirty = new ArrayList<>();
 
     /** Since the last scan in this batch. Null if there has been none. */
     private @Nullable List<@Nullable Slot<V>> addedOrRemoved;
@@ -45,8 +45,7 @@ public final class Table<V> {
     private @Nullable EvictedKeys evictedKeys;
 
     private @Nullable ToIntFunction<V> usualForms;
-    private @Nullable ToIntFunction<V> reach;
-private long size;
+    private long size;
     private long cachedSize;
     private long cachedBytes;
 
@@ -77,10 +76,7 @@ private long size;
         return this;
     }
 
-    /** @param reads reads from the objects that a value is made of, so that a flush can fetch many together */
-public Table<V> prefetching(ToIntFunction<V> reads) { reach = reads; return this; }
-
-public long size() {
+    public long size() {
         return size;
     }
 
@@ -96,14 +92,7 @@ public long size() {
         return slot == null ? null : slot.value;
     }
 
-    /** As {@link #cached} for each key, and brings the start of each value into the processor's cache. */
-public List<@Nullable V> prefetch(Probes keys) {
-  List<@Nullable V> values = cache.prefetch(keys);
-  for (int index = 0; index < values.size(); index++) { keys.touched(values.get(index) instanceof Key ? 1 : 0); }
-  return values;
-}
-
-/** A row to change in place. */
+    /** A row to change in place. */
     public @Nullable V edit(long major, long minor) {
         Slot<V> slot = find(major, minor);
         if (slot == null) {
@@ -226,54 +215,34 @@ public List<@Nullable V> prefetch(Probes keys) {
     }
 
     void flush(int cachedRows) {
-Slots.touchAll(dirty, store.probes);
-        List<Slot<V>> group = new ArrayList<>(Math.min(dirty.size(), Probes.MOST));
-for (int next = 0; next < dirty.size(); group.clear()) {
-  for (; next < dirty.size() && group.size() < Probes.MOST; next++) {
-    Slot<V> slot = dirty.get(next);
-    if (slot != null) { group.add(slot); }
-  }
-  prefetchForWriting(group);
-  for (Slot<V> slot : group) {
-    slot.dirtyIndex = Slot.CLEAN;
-    if (!slot.isStored && size > cachedRows) { newcomers.add(slot, cachedRows); }
-    write(slot);
-  }
-}
-// Adding to an old list would cost the collector a memory fence each time.
-dirty = new ArrayList<>(Math.min(dirty.size(), 1024));
+        // In a loop this short, the processor fetches many slots from memory at once.
+        for (Slot<V> slot : dirty) {
+            if (slot != null) {
+                slot.dirtyIndex = Slot.CLEAN;
+            }
+        }
+        for (Slot<V> slot : dirty) {
+            if (slot != null) {
+                if (!slot.isStored && size > cachedRows) {
+                    newcomers.add(slot, cachedRows);
+                }
+                write(slot);
+            }
+        }
+        dirty.clear();
         addedOrRemoved = null;
         isListed = false;
-        List<Slot<V>> unused = newcomers.takeUnused(store.timeMillis(), store.probes);
-for (int first = 0; first < unused.size(); first += Probes.MOST) {
-  List<Slot<V>> leaving = unused.subList(first, Math.min(unused.size(), first + Probes.MOST));
-  Probes keys = store.probes.clear();
-  leaving.forEach(slot -> keys.add(slot.major, slot.minor));
-  cache.touchChains(keys);
-  for (Slot<V> slot : leaving) { cache.remove(slot); noteEvicted(slot, cachedRows); }
-}
+        for (Slot<V> unused : newcomers.takeUnused(store.timeMillis())) {
+            cache.remove(unused);
+            noteEvicted(unused, cachedRows);
+        }
         while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
             noteEvicted(cache.evict(), cachedRows);
         }
         cache.trim();
     }
 
-    private void prefetchForWriting(List<Slot<V>> group) {
-  if (group.size() < 4) { return; }
-  Probes keys = store.probes.clear();
-  List<V> values = new ArrayList<>(group.size());
-  for (Slot<V> slot : group) { if (slot.value == null) { keys.add(slot.major, slot.minor); } else { values.add(slot.value); } }
-  cache.touchChains(keys);
-  for (int index = 0; index < values.size(); index++) { keys.touched(values.get(index) instanceof Key ? 1 : 0); }
-  for (int index = 0; reach != null && index < values.size(); index++) { keys.touched(reach.applyAsInt(values.get(index))); }
-  if (isCounted && space != Space.STATES) {
-    keys.clear();
-    group.forEach(slot -> keys.add(slot.major, 0));
-    store.savedSizes.prefetch(keys);
-  }
-}
-
-private void noteEvicted(Slot<V> slot, int cachedRows) {
+    private void noteEvicted(Slot<V> slot, int cachedRows) {
         if (evictedKeys == null && cachedSize == size) {
             evictedKeys = new EvictedKeys(cachedRows);
         }

@@ -57,7 +57,7 @@ public final class Continuations {
         this.unseen = protocol.unseen;
         this.connections = protocol.connections;
         sharedHolds = new StepCounts(store);
-        continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read).prefetching(step -> step.message.sizeBytes() + step.promises.length);
+        continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         cutWaits = new CutWaits(continuations, connections, sending, vats);
         timers = new Timers(store, vats, homes, alarms, continuations);
         waiters = new Rosters<>(
@@ -144,7 +144,10 @@ public final class Continuations {
         return continuations.peek(vat, id);
     }
 
-    
+    @Nullable
+    Continuation cached(long vat, long id) {
+        return continuations.cached(vat, id);
+    }
 
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
     public void putCopy(long vat, long id, byte @Nullable [] row) {

@@ -47,7 +47,7 @@ public final class Heap {
         this.moves = moves;
         this.clists = clists;
         this.exports = exports;
-        states = store.table(Space.STATES, Value::write, Value::read).prefetching(Value::touch);
+        states = store.table(Space.STATES, Value::write, Value::read);
         exports.states = states::peek;
     }
 
@@ -56,7 +56,10 @@ public final class Heap {
         return states.peek(vat, object);
     }
 
-    
+    @Nullable
+    Value cachedState(long vat, long object) {
+        return states.cached(vat, object);
+    }
 
     public void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());

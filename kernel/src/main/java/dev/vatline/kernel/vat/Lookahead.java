@@ -1,138 +1,99 @@
 package dev.vatline.kernel.vat;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Value;
+import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
-import dev.vatline.kernel.frame.Answer;
-import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Probes;
-import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.store.Agenda;
+import dev.vatline.wire.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings what the next turns will need into the processor's cache. Under load each turn would wait for memory twenty times
- * in a row. Here each loop follows one or two more pointers for many pieces of mail, so {@linkplain Probes those waits overlap}. It reads only cached
- * rows, and changes none.
+ * Brings what the next turns will need into the processor's cache. Under load each turn would wait for memory ten times or
+ * more in a row. Here each pass follows one more pointer for many pieces of mail, so those waits overlap. It reads only cached
+ * rows, and changes nothing.
  */
 public final class Lookahead {
-    private static final int LEAST_WORK = 4;
-    private static final int MOST_VATS = 20;
+    private static final int LEAST_MAIL = 4;
+    private static final int MOST_MAIL = 128;
 
-    /** What a slice gets through. */
-    private static final int MAIL_OF_A_VAT = 16;
+    /** What a slice gets through: a call is one step, and an answer with its continuation is two. */
+    private static final int CALLS = 16;
 
-    private final Agenda agenda;
-    private final Store store;
-    private final Probes owners = new Probes();
-    private final Probes mail = new Probes();
-    private final Probes targets = new Probes();
-    private final Probes promises = new Probes();
-    private final Probes steps = new Probes();
-    private final Probes objects = new Probes();
-    private int slicesUntilLook;
+    private static final int ANSWERS = 8;
 
-    public Lookahead(Store store, Agenda agenda) {
-        this.store = store;
-        this.agenda = agenda;
+    private final Vats vats;
+    private final Heap heap;
+    private final Continuations continuations;
+    private final CLists clists;
+
+    private final long[] owners = new long[MOST_MAIL + CALLS];
+    private final @Nullable Object[] reached = new Object[owners.length];
+    private int count;
+
+    /** Keeps the compiler from dropping the last reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long sizes;
+
+    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists) {
+        this.vats = vats;
+        this.heap = heap;
+        this.continuations = continuations;
+        this.clists = clists;
     }
 
-    /** Looks ahead for this vat's mail and for that of the next vats, unless it has lately done so. */
+    /** Notes the first mail of a vat that had none. */
+    public void expect(Mail mail, long vat) {
+        if (count < MOST_MAIL) {
+            add(vat, mail);
+        }
+    }
+
+    /** Looks ahead for the mail that has been noted since the last slice, and for this vat's if it has much. */
     public void beforeSlice(Vat vat) {
-        slicesUntilLook = Math.max(0, slicesUntilLook - 1);
-        boolean fillsSlice = vat.inbox.length() >= MAIL_OF_A_VAT / 2;
-boolean isForeseen = vat.inbox.isEmpty() || vat.inbox.head() < vat.foreseenMail;
-if (!fillsSlice && (isForeseen || slicesUntilLook > 0 || agenda.size() + vat.inbox.length() < LEAST_WORK)) { return; }
-vat.foreseenMail = 0;
-owners.clear().add(vat.id, 0);
-agenda.listUpcoming(owners, fillsSlice ? 1 : MOST_VATS);
-slicesUntilLook = owners.size() / 4;
-        followVats();
-        followMail();
-        var _ = store.tableOf(Space.EXPORTS).prefetch(targets);
-        followPromises();
-        followSteps();
-        followObjects();
-    }
-
-    private void followVats() {
-        List<?> vats = store.tableOf(Space.VATS).prefetch(owners);
-        for (int i = 0; i < vats.size(); i++) {
-            if (vats.get(i) instanceof Vat vat) {
-                owners.touched(vat.inbox.tail() + vat.notices.tail() + (vat.meter == null ? 0 : vat.meter.nanos));
+        if (vat.inbox.length() >= LEAST_MAIL) {
+            boolean startsWithAnswer = vats.inboxes.cached(vat.id, vat.inbox.head()) instanceof Mail.Told;
+            for (int i = 0; i < Math.min(vat.inbox.length(), startsWithAnswer ? ANSWERS : CALLS); i++) {
+                add(vat.id, vats.inboxes.cached(vat.id, vat.inbox.head() + i));
             }
         }
-        mail.clear();
-        owners.clear();
-        for (int i = 0; i < vats.size() && mail.size() + MAIL_OF_A_VAT <= Probes.MOST; i++) {
-            if (vats.get(i) instanceof Vat vat && vat.foreseenMail <= vat.inbox.head()) {
-                owners.add(vat.id, 0);
-                vat.foreseenMail = Math.min(vat.inbox.tail(), vat.inbox.head() + MAIL_OF_A_VAT);
-                for (long index = vat.inbox.head(); index < vat.foreseenMail; index++) { mail.add(vat.id, index); }
+        while (count >= LEAST_MAIL) {
+            int passed = count;
+            count = 0;
+            for (int i = 0; i < passed; i++) {
+                Object next = follow(owners[i], reached[i]);
+                reached[i] = null;
+                add(owners[i], next);
             }
         }
-        store.savedSizes.prefetch(owners);
-    }
-
-    private void followMail() {
-        List<?> found = store.tableOf(Space.INBOXES).prefetch(mail);
-        List<Call> calls = new ArrayList<>(found.size());
-        List<Answer> answers = new ArrayList<>(found.size());
-        promises.clear();
-        steps.clear();
-        owners.clear();
-        for (int i = 0; i < found.size(); i++) {
-            long vat = mail.major(i);
-            Object next = found.get(i);
-            if (next instanceof Mail.Delivery delivery) {
-                calls.add(delivery.call());
-                owners.add(vat, 0);
-            } else if (next instanceof Mail.Told told) {
-                answers.add(told.answer());
-                promises.add(vat, told.promise());
-            } else if (next instanceof Mail.Due due) {
-                steps.add(vat, due.continuation());
-            }
-        }
-        for (int i = 0; i < answers.size(); i++) {
-            mail.touched(answers.get(i).outcome() instanceof Outcome.Data data ? data.value().sizeBytes() : 0);
-        }
-        for (int i = 0; i < calls.size(); i++) {
-            Call call = calls.get(i);
-            mail.touched(call.reply().place() + call.steps().first().value().sizeBytes());
-        }
-        targets.clear();
-        objects.clear();
-        for (int i = 0; i < calls.size(); i++) {
-            targets.add(calls.get(i).target(), 0);
-            objects.add(owners.major(i), calls.get(i).target());
+        while (count > 0) {
+            reached[--count] = null;
         }
     }
 
-    private void followPromises() {
-        List<?> entries = store.tableOf(Space.ENTRIES).prefetch(promises);
-        for (int i = 0; i < entries.size(); i++) {
-            Entry.Waiter waiter = entries.get(i) instanceof Entry entry && entry.isUnresolved() ? entry.waiters().first() : null;
-            steps.add(promises.major(i), waiter == null ? ImpliedEntries.stepOf(promises.minor(i)) : waiter.continuation());
+    private void add(long vat, @Nullable Object next) {
+        if (next != null) {
+            owners[count] = vat;
+            reached[count++] = next;
         }
     }
 
-    private void followSteps() {
-        List<?> found = store.tableOf(Space.CONTINUATIONS).prefetch(steps);
-        for (int i = 0; i < found.size(); i++) {
-            steps.touched(found.get(i) instanceof Continuation step ? step.promises.length + step.message.sizeBytes() : 0);
+    private @Nullable Object follow(long vat, @Nullable Object last) {
+        if (last instanceof Value state) {
+            sizes += state.sizeBytes();
+        } else if (last instanceof Mail.Delivery delivery) {
+            return heap.cachedState(vat, delivery.call().target());
+        } else if (last instanceof Mail.Told told) {
+            Continuation sole = continuations.cached(vat, ImpliedEntries.stepOf(told.promise()));
+            return sole != null ? sole : clists.cached(vat, told.promise());
+        } else if (last instanceof Mail.Due due) {
+            return continuations.cached(vat, due.continuation());
+        } else if (last instanceof Entry entry && entry.isUnresolved()) {
+            return entry.waiters().first();
+        } else if (last instanceof Entry.Waiter waiter) {
+            return continuations.cached(vat, waiter.continuation());
+        } else if (last instanceof Continuation step) {
+            sizes += (long) step.promises.length + step.message.sizeBytes();
+            return heap.cachedState(vat, step.object);
         }
-        for (int i = 0; i < found.size(); i++) {
-            if (found.get(i) instanceof Continuation step) { objects.add(steps.major(i), step.object); }
-        }
-    }
-
-    private void followObjects() {
-        List<?> states = store.tableOf(Space.STATES).prefetch(objects);
-        for (int i = 0; i < states.size(); i++) { objects.touched(states.get(i) instanceof Value state ? state.sizeBytes() : 0); }
-        for (int i = 0; i < states.size(); i++) { objects.touched(states.get(i) instanceof Value state ? state.touch() : 0); }
+        return null;
     }
 }

@@ -43,10 +43,6 @@ public final class Vat {
     VatMeters.@Nullable Meter meter;
     int meterPeriod;
 
-/** {@link Lookahead} has seen the mail before this index. */
-long foreseenMail;
-
-
     /** What it may write before {@link QuotaCheck} weighs it again. It is not stored. */
     long allowanceBytes;
 
@@ -65,7 +61,7 @@ this.program = program.intern();
         if (inbox.isEmpty() && notices.isEmpty()) {
             inbox.restartAt(FIRST_MAIL);
             notices.restartAt(0);
-            noticesFirst = 0; foreseenMail = 0;
+            noticesFirst = 0;
             timeCover = null;
         }
     }

@@ -26,7 +26,7 @@ public final class VatMeters {
     /** One vat's counts in one period. */
     static final class Meter {
         private long calls;
-        long nanos;
+        private long nanos;
     }
 
     private final Vats vats;
