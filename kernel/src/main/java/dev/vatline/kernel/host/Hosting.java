@@ -34,7 +34,7 @@ import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.Failures;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
-import dev.vatline.kernel.vat.Lookahead;
+
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.ParkedTurns;
@@ -142,8 +142,7 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
-        Lookahead lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
-        vats.firstMail = lookahead::expect;
+        
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
                 vats,
@@ -157,7 +156,7 @@ public final class Hosting {
                 moves,
                 ending,
                 meters,
-                lookahead,
+                
                 protocol);
 
         VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);

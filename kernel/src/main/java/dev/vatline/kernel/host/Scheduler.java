@@ -14,7 +14,7 @@ import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
-import dev.vatline.kernel.vat.Lookahead;
+
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
@@ -40,7 +40,7 @@ public record Scheduler(
         MoveTables moves,
         Ending ending,
         VatMeters meters,
-        Lookahead lookahead,
+        
         Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
@@ -52,7 +52,7 @@ public record Scheduler(
             return 1;
         }
         meters.start(vat);
-        lookahead.beforeSlice(vat);
+        
         if (vat.isEnding) {
             heldTurns.remove(id);
         } else if (!turns.isReady(vat)) {

@@ -64,9 +64,7 @@ public final class CLists {
         return entry == null ? null : entry.outcome;
     }
 
-    public @Nullable Entry cached(long holder, long name) {
-        return entries.cached(holder, name);
-    }
+    
 
     public @Nullable Entry edit(long holder, long name) {
         return entries.edit(holder, name);

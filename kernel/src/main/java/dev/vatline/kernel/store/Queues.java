@@ -26,9 +26,7 @@ public final class Queues<V> {
         return Objects.requireNonNull(items.peek(owner, index));
     }
 
-    public @Nullable V cached(long owner, long index) {
-        return items.cached(owner, index);
-    }
+    
 
     /** Replaces the item at an index, if it is still there. */
     public void replace(long owner, long index, UnaryOperator<V> change) {

@@ -144,10 +144,7 @@ public final class Continuations {
         return continuations.peek(vat, id);
     }
 
-    @Nullable
-    Continuation cached(long vat, long id) {
-        return continuations.cached(vat, id);
-    }
+    
 
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
     public void putCopy(long vat, long id, byte @Nullable [] row) {

@@ -56,10 +56,7 @@ public final class Heap {
         return states.peek(vat, object);
     }
 
-    @Nullable
-    Value cachedState(long vat, long object) {
-        return states.cached(vat, object);
-    }
+    
 
     public void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());

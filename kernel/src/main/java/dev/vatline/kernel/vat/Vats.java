@@ -31,8 +31,7 @@ public final class Vats implements Mailboxes {
     /** What waits for paced objects, by object. */
     final Queues<Call> pacedCalls;
 
-    /** Hears of mail for a vat that was idle. */
-    public ObjLongConsumer<Mail> firstMail = (_, _) -> {};
+    
 
     private final Store store;
     private final Agenda agenda;
@@ -222,9 +221,7 @@ public final class Vats implements Mailboxes {
     long post(Vat vat, Mail mail) {
         inboxes.push(vat.id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
-        if (!vat.isScheduled) {
-            firstMail.accept(mail, vat.id);
-        } else if (allMail.size() > Window.LEAST_BUSY_MAIL) {
+        if (vat.isScheduled && allMail.size() > Window.LEAST_BUSY_MAIL) {
             runnableMail.notePosted(vat.id);
         }
         wake(vat);
