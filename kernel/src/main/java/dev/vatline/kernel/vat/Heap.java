@@ -127,10 +127,10 @@ public final class Heap {
             store.savedSizes.objectRowChangedUnread(vat);
         }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
-        boolean wasRead = !isAbsent && recent.remove(whole);
+        if (!isAbsent) { recent.remove(whole); }
 if (row != null) { lastAbsent = null;
             byte[] bytes = store.encode(row, Value::write);
-            if (wasRead) { recent.add(whole, bytes); } if (isAbsent) {
+            recent.add(whole, bytes); if (isAbsent) {
                 store.rowsToChange().insert(whole, bytes);
             } else {
                 store.rowsToChange().put(whole, bytes);
@@ -149,7 +149,7 @@ if (row != null) { lastAbsent = null;
             store.savedSizes.objectRowChangedUnread(vat);
         }
         lastAbsent = null;
-        var _ = recent.remove(whole);
+        recent.remove(whole);
         if (bytes == null) {
             store.rowsToChange().delete(whole);
         } else {

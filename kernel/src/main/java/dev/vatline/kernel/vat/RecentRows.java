@@ -7,27 +7,32 @@ import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /**
- * The small rows of objects that were read last. It holds nothing that the store does not. A key's hash chooses a <em>set</em>, which is
+ * The small rows of objects that were read or written last. It holds nothing that the store does not. A key's hash chooses a <em>set</em>, which is
  * a short stretch of one array. So finding a row waits for memory once, and the collector has nothing to copy.
  */
 final class RecentRows {
     private static final int SET_BYTES = 256;
-    private static final int USUAL_ROW_BYTES = 64;
+    private static final int FIRST_BYTES = 64 << 10;
+private static final int USUAL_ROW_BYTES = 64;
 
     /** A row is the lengths of its key and its stored value, and then both. */
     private static final int HEADER_BYTES = 2;
 
-    private static final int ABSENT = -1;
+    /** The array doubles once one part in this many has been pushed out of it. */
+private static final int GROWTH_SHARE = 64;
+
+private static final int ABSENT = -1;
 
     private final int mostBytes;
 
     /** In each set the newest row is first, and a zero follows the last. */
-    private byte[] sets = new byte[SET_BYTES];
+    private byte[] sets;
 
     private int droppedBytes;
 
     RecentRows(int capacity) {
         mostBytes = Integer.highestOneBit(capacity) * USUAL_ROW_BYTES;
+sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
     }
 
     @Nullable
@@ -42,10 +47,7 @@ final class RecentRows {
         if (rowBytes >= SET_BYTES) {
             return;
         }
-        if (sets.length < mostBytes && droppedBytes > sets.length / 4) {
-            sets = new byte[2 * sets.length];
-            droppedBytes = 0;
-        }
+        if (sets.length < mostBytes && droppedBytes > sets.length / GROWTH_SHARE) { grow(); }
         int set = setOf(key);
         int end = set;
         while (sets[end] != 0 && after(end) + rowBytes < set + SET_BYTES) {
@@ -60,15 +62,27 @@ final class RecentRows {
         System.arraycopy(value, 0, sets, set + HEADER_BYTES + key.length, value.length);
     }
 
-    /** Returns whether it had the row. */
-    boolean remove(byte[] key) {
+    void remove(byte[] key) {
         int set = setOf(key);
         int row = find(set, key);
         if (row != ABSENT) {
             System.arraycopy(sets, after(row), sets, row, set + SET_BYTES - after(row));
         }
-        return row != ABSENT;
-    }
+        }
+
+private void grow() {
+ byte[] old = sets;
+ sets = new byte[2 * old.length];
+ droppedBytes = 0;
+ for (int set = 0; set < old.length; set += SET_BYTES) {
+   for (int row = set; old[row] != 0; ) {
+     int keyEnd = row + HEADER_BYTES + (old[row] & 0xFF);
+     int end = keyEnd + (old[row + 1] & 0xFF);
+     add(Arrays.copyOfRange(old, row + HEADER_BYTES, keyEnd), Arrays.copyOfRange(old, keyEnd, end));
+     row = end;
+   }
+ }
+}
 
     private int find(int set, byte[] key) {
         for (int row = set; sets[row] != 0; row = after(row)) {

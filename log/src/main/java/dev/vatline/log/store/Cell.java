@@ -149,8 +149,9 @@ ownsArrays = true;
     }
 
     /** Eight bytes of the key after its space, or the next eight, padded with zeros. These sort as keys do, or tie. */
-    long keyWord(int number) {
-        int from = keyFrom + 1 + number * Long.BYTES;
+    long keyWord(int number) { return keyWordAt(1 + number * Long.BYTES); }
+
+long keyWordAt(int offset) { int from = keyFrom + offset;
         if (from + Long.BYTES <= keyTo) {
             return PackedRow.wordAt(keys, from);
         }

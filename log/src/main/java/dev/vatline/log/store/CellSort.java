@@ -8,12 +8,12 @@ import java.util.Arrays;
  * first bits in which the keys differ at all, and then its cell's index. Only ties are compared.
  */
 final class CellSort {
-    /** Keys are told apart by this many of their first {@linkplain Cell#keyWord words}, or else compared. */
+    /** Keys are told apart by this many of their first words, or else compared. */
     private static final int HEAD_WORDS = 6;
 
     private CellSort() {}
 
-    /** @param cells those of one space, by index. Each is asked for three times, and kept only the last time. */
+    /** @param cells by index. Each is asked for three times, and kept only the last time. */
     static Cell[] sorted(int count, IntFunction<Cell> cells) {
         int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
         long[] masks = firstBits(varyingBits(count, cells), Long.SIZE - 1 - indexBits);
@@ -41,7 +41,7 @@ final class CellSort {
         for (int index = 0; index < count; index++) {
             Cell cell = cells.apply(index);
             for (int word = 0; word < HEAD_WORDS; word++) {
-                long bits = cell.keyWord(word);
+                long bits = cell.keyWordAt(word * Long.BYTES);
                 first[word] = index == 0 ? bits : first[word];
                 masks[word] |= bits ^ first[word];
             }
@@ -65,7 +65,7 @@ final class CellSort {
         long picked = 0;
         for (int word = 0; word < masks.length; word++) {
             if (masks[word] != 0) {
-                picked = picked << Long.bitCount(masks[word]) | Long.compress(key.keyWord(word), masks[word]);
+                picked = picked << Long.bitCount(masks[word]) | Long.compress(key.keyWordAt(word * Long.BYTES), masks[word]);
             }
         }
         return picked;
