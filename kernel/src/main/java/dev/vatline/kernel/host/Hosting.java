@@ -34,7 +34,6 @@ import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.Failures;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
-
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.ParkedTurns;
@@ -142,7 +141,7 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
-        
+
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
         scheduler = new Scheduler(
                 vats,
@@ -156,7 +155,6 @@ public final class Hosting {
                 moves,
                 ending,
                 meters,
-                
                 protocol);
 
         VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);

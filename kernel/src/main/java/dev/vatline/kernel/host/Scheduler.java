@@ -14,7 +14,6 @@ import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.HandOuts;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.HeldTurns;
-
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
@@ -40,7 +39,7 @@ public record Scheduler(
         MoveTables moves,
         Ending ending,
         VatMeters meters,
-        
+
         Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
@@ -52,7 +51,7 @@ public record Scheduler(
             return 1;
         }
         meters.start(vat);
-        
+
         if (vat.isEnding) {
             heldTurns.remove(id);
         } else if (!turns.isReady(vat)) {

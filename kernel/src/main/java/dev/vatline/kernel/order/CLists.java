@@ -64,8 +64,6 @@ public final class CLists {
         return entry == null ? null : entry.outcome;
     }
 
-    
-
     public @Nullable Entry edit(long holder, long name) {
         return entries.edit(holder, name);
     }

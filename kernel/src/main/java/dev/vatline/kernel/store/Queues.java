@@ -2,7 +2,6 @@ package dev.vatline.kernel.store;
 
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** First-in first-out queues of any length. Each item is a row, so a long queue is on disk and not in memory. */
 public final class Queues<V> {
@@ -25,8 +24,6 @@ public final class Queues<V> {
     public V get(long owner, long index) {
         return Objects.requireNonNull(items.peek(owner, index));
     }
-
-    
 
     /** Replaces the item at an index, if it is still there. */
     public void replace(long owner, long index, UnaryOperator<V> change) {

@@ -35,8 +35,8 @@ final class SizeRows {
         private boolean isChanged;
         private boolean isNewerThanRow;
 
-/** Whether a note has all that {@link #writeUsual} leaves out. */
-private boolean isRestNoted;
+        /** Whether a note has all that {@link #writeUsual} leaves out. */
+        private boolean isRestNoted;
 
         boolean isZero() {
             return (objects | references | continuations | rows | sampledRows | steps.length) == 0;
@@ -52,20 +52,24 @@ private boolean isRestNoted;
         }
 
         /** What most turns change: their steps and references, and the size of what is saved. */
-private void writeUsual(Encoder out) {
-  out.number(references).number(continuations).number(bytes);
-  for (int index = 1; index < steps.length; index += 2) { out.number(steps[index]); }
-}
+        private void writeUsual(Encoder out) {
+            out.number(references).number(continuations).number(bytes);
+            for (int index = 1; index < steps.length; index += 2) {
+                out.number(steps[index]);
+            }
+        }
 
-private Counts readUsual(Decoder in) {
-  references = in.number();
-  continuations = in.number();
-  bytes = in.number();
-  for (int index = 1; index < steps.length; index += 2) { steps[index] = in.number(); }
-  return this;
-}
+        private Counts readUsual(Decoder in) {
+            references = in.number();
+            continuations = in.number();
+            bytes = in.number();
+            for (int index = 1; index < steps.length; index += 2) {
+                steps[index] = in.number();
+            }
+            return this;
+        }
 
-static Counts read(Decoder in) {
+        static Counts read(Decoder in) {
             Counts counts = new Counts();
             counts.objects = in.number();
             counts.references = in.number();
@@ -95,11 +99,16 @@ static Counts read(Decoder in) {
     private static final int QUIET_SEALS = 4;
 
     private record Change(long vat, Counts counts) {
-void note(Encoder out) {
-  out.name(vat).flag(counts.isRestNoted);
-  if (counts.isRestNoted) { counts.writeUsual(out); } else { counts.write(out); }
-  counts.isRestNoted = true;
-} }
+        void note(Encoder out) {
+            out.name(vat).flag(counts.isRestNoted);
+            if (counts.isRestNoted) {
+                counts.writeUsual(out);
+            } else {
+                counts.write(out);
+            }
+            counts.isRestNoted = true;
+        }
+    }
 
     private final Store store;
     private final Table<Counts> table;
@@ -143,10 +152,14 @@ void note(Encoder out) {
         return counts != null ? counts : table.peek(vat, 0);
     }
 
-    Counts edit(long vat) { Counts counts = editUsual(vat); counts.isRestNoted = false; return counts; }
+    Counts edit(long vat) {
+        Counts counts = editUsual(vat);
+        counts.isRestNoted = false;
+        return counts;
+    }
 
-/** For a change to nothing but references, continuations, bytes or the count of an object's steps. */
-Counts editUsual(long vat) {
+    /** For a change to nothing but references, continuations, bytes or the count of an object's steps. */
+    Counts editUsual(long vat) {
         Counts counts = peek(vat);
         counts = counts != null ? counts : table.add(vat, 0, new Counts());
         if (!counts.isChanged) {
@@ -179,9 +192,7 @@ Counts editUsual(long vat) {
             }
         }
         if (isNoted) {
-            byte[] note = new Encoder(1024)
-                    .list(changes, Change::note)
-                    .finish();
+            byte[] note = new Encoder(1024).list(changes, Change::note).finish();
             notedBytes += note.length;
             store.rowsToChange().insert(noteKey(notes++), note);
         } else {
@@ -192,7 +203,8 @@ Counts editUsual(long vat) {
 
     private void writeRows() {
         newerThanRows.forEach((vat, counts) -> {
-            counts.isNewerThanRow = false; counts.isRestNoted = false;
+            counts.isNewerThanRow = false;
+            counts.isRestNoted = false;
             if (counts.isZero()) {
                 table.remove(vat, 0);
             } else {
@@ -212,8 +224,8 @@ Counts editUsual(long vat) {
 
     private static void readNote(Decoder in, Map<Long, Counts> byVat) {
         for (int left = in.count(); left > 0; left--) {
-  long vat = in.name();
-  byVat.put(vat, in.flag() ? Objects.requireNonNull(byVat.get(vat)).readUsual(in) : Counts.read(in));
-}
+            long vat = in.name();
+            byVat.put(vat, in.flag() ? Objects.requireNonNull(byVat.get(vat)).readUsual(in) : Counts.read(in));
+        }
     }
 }

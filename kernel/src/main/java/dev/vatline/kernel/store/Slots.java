@@ -12,9 +12,9 @@ final class Slots<V> {
     private static final int FIRST_BUCKETS = 8;
 
     /** A search that passes another key's slot waits for memory once more. */
-private static final int BUCKETS_FOR_A_SLOT = 5;
+    private static final int BUCKETS_FOR_A_SLOT = 5;
 
-/** One cached row. */
+    /** One cached row. */
     static final class Slot<V> {
         static final int CLEAN = -1;
 

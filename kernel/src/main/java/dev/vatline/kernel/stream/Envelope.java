@@ -1,9 +1,9 @@
 package dev.vatline.kernel.stream;
 
-import dev.vatline.kernel.frame.Call;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import java.util.ArrayList;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the frame are described in terms of it.
  */
 public final class Envelope {
-/** A call or an answer that costs less is encoded at once. By the seal it would have left the processor's cache. */
-private static final int SMALL_COST = 2048;
+    /** A call or an answer that costs less is encoded at once. By the seal it would have left the processor's cache. */
+    private static final int SMALL_COST = 2048;
 
     private final int receiver;
     private final long position;
@@ -26,10 +26,10 @@ private static final int SMALL_COST = 2048;
     private @Nullable Frame frame;
     private long roughCost;
 
-/** Null unless it goes to another kernel. */
-private @Nullable Encoder encoder;
+    /** Null unless it goes to another kernel. */
+    private @Nullable Encoder encoder;
 
-private byte @Nullable [] encoded;
+    private byte @Nullable [] encoded;
 
     private boolean isStranded;
 
@@ -57,9 +57,12 @@ private byte @Nullable [] encoded;
         return isStranded || (frame instanceof MoveFrame.Detour detour && detour.isStranded());
     }
 
-    Envelope encodingWith(Encoder spare) { encoder = spare; return this; }
+    Envelope encodingWith(Encoder spare) {
+        encoder = spare;
+        return this;
+    }
 
-void strand() {
+    void strand() {
         isStranded = true;
     }
 
@@ -81,12 +84,21 @@ void strand() {
     public long fill(Frame contents) {
         frame = contents;
         roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
-if (encoder != null && roughCost < SMALL_COST && (contents instanceof Call || contents instanceof Frame.Resolved)) { write(encoder); encoded = encoder.finish(); }
+        if (encoder != null
+                && roughCost < SMALL_COST
+                && (contents instanceof Call || contents instanceof Frame.Resolved)) {
+            write(encoder);
+            encoded = encoder.finish();
+        }
         return position;
     }
 
     void write(Encoder out) {
-        if (encoded == null) { frame().write(out.names(after)); } else { out.raw(encoded, 0, encoded.length); }
+        if (encoded == null) {
+            frame().write(out.names(after));
+        } else {
+            out.raw(encoded, 0, encoded.length);
+        }
     }
 
     /** Reads the frames of a bundle, which must be all that is left. */

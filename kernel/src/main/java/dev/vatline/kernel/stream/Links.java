@@ -56,7 +56,7 @@ public final class Links {
     private final Deque<Envelope> local = new ArrayDeque<>();
     private final Deque<Envelope> returned = new ArrayDeque<>();
     private final Encoder frameEncoder = new Encoder();
-private final Encoder encoder = new Encoder(1024);
+    private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nearestDueMillis = Long.MAX_VALUE;
     private long nowMillis;

@@ -144,8 +144,6 @@ public final class Continuations {
         return continuations.peek(vat, id);
     }
 
-    
-
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
     public void putCopy(long vat, long id, byte @Nullable [] row) {
         Continuation copy = row == null ? null : Decoder.whole(row, Continuation::read);

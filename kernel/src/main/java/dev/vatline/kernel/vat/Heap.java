@@ -56,8 +56,6 @@ public final class Heap {
         return states.peek(vat, object);
     }
 
-    
-
     public void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());
         Value before = states.put(vat, object, state);
@@ -127,10 +125,14 @@ public final class Heap {
             store.savedSizes.objectRowChangedUnread(vat);
         }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
-        if (!isAbsent) { recent.remove(whole); }
-if (row != null) { lastAbsent = null;
+        if (!isAbsent) {
+            recent.remove(whole);
+        }
+        if (row != null) {
+            lastAbsent = null;
             byte[] bytes = store.encode(row, Value::write);
-            recent.add(whole, bytes); if (isAbsent) {
+            recent.add(whole, bytes);
+            if (isAbsent) {
                 store.rowsToChange().insert(whole, bytes);
             } else {
                 store.rowsToChange().put(whole, bytes);

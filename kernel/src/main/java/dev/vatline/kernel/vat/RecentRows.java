@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.wire.Value;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Hashes;
-import org.jspecify.annotations.Nullable;
+import dev.vatline.wire.Value;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The small rows of objects that were read or written last. It holds nothing that the store does not. A key's hash chooses a <em>set</em>, which is
@@ -13,15 +13,15 @@ import java.util.Arrays;
 final class RecentRows {
     private static final int SET_BYTES = 256;
     private static final int FIRST_BYTES = 64 << 10;
-private static final int USUAL_ROW_BYTES = 64;
+    private static final int USUAL_ROW_BYTES = 64;
 
     /** A row is the lengths of its key and its stored value, and then both. */
     private static final int HEADER_BYTES = 2;
 
     /** The array doubles once one part in this many has been pushed out of it. */
-private static final int GROWTH_SHARE = 64;
+    private static final int GROWTH_SHARE = 64;
 
-private static final int ABSENT = -1;
+    private static final int ABSENT = -1;
 
     private final int mostBytes;
 
@@ -32,13 +32,15 @@ private static final int ABSENT = -1;
 
     RecentRows(int capacity) {
         mostBytes = Integer.highestOneBit(capacity) * USUAL_ROW_BYTES;
-sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
+        sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
     }
 
     @Nullable
     Value get(byte[] key) {
         int row = find(setOf(key), key);
-        return row == ABSENT ? null : Value.read(new Decoder(sets, row + HEADER_BYTES + key.length, sets[row + 1] & 0xFF));
+        return row == ABSENT
+                ? null
+                : Value.read(new Decoder(sets, row + HEADER_BYTES + key.length, sets[row + 1] & 0xFF));
     }
 
     /** Notes the stored value of a row that it does not have. */
@@ -47,7 +49,9 @@ sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
         if (rowBytes >= SET_BYTES) {
             return;
         }
-        if (sets.length < mostBytes && droppedBytes > sets.length / GROWTH_SHARE) { grow(); }
+        if (sets.length < mostBytes && droppedBytes > sets.length / GROWTH_SHARE) {
+            grow();
+        }
         int set = setOf(key);
         int end = set;
         while (sets[end] != 0 && after(end) + rowBytes < set + SET_BYTES) {
@@ -68,26 +72,27 @@ sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
         if (row != ABSENT) {
             System.arraycopy(sets, after(row), sets, row, set + SET_BYTES - after(row));
         }
-        }
+    }
 
-private void grow() {
- byte[] old = sets;
- sets = new byte[2 * old.length];
- droppedBytes = 0;
- for (int set = 0; set < old.length; set += SET_BYTES) {
-   for (int row = set; old[row] != 0; ) {
-     int keyEnd = row + HEADER_BYTES + (old[row] & 0xFF);
-     int end = keyEnd + (old[row + 1] & 0xFF);
-     add(Arrays.copyOfRange(old, row + HEADER_BYTES, keyEnd), Arrays.copyOfRange(old, keyEnd, end));
-     row = end;
-   }
- }
-}
+    private void grow() {
+        byte[] old = sets;
+        sets = new byte[2 * old.length];
+        droppedBytes = 0;
+        for (int set = 0; set < old.length; set += SET_BYTES) {
+            for (int row = set; old[row] != 0; ) {
+                int keyEnd = row + HEADER_BYTES + (old[row] & 0xFF);
+                int end = keyEnd + (old[row + 1] & 0xFF);
+                add(Arrays.copyOfRange(old, row + HEADER_BYTES, keyEnd), Arrays.copyOfRange(old, keyEnd, end));
+                row = end;
+            }
+        }
+    }
 
     private int find(int set, byte[] key) {
         for (int row = set; sets[row] != 0; row = after(row)) {
             int keyEnd = row + HEADER_BYTES + (sets[row] & 0xFF);
-            if (sets[keyEnd - 1] == key[key.length - 1] && Arrays.equals(sets, row + HEADER_BYTES, keyEnd, key, 0, key.length)) {
+            if (sets[keyEnd - 1] == key[key.length - 1]
+                    && Arrays.equals(sets, row + HEADER_BYTES, keyEnd, key, 0, key.length)) {
                 return row;
             }
         }

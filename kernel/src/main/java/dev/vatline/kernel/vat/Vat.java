@@ -52,7 +52,7 @@ public final class Vat {
         this.id = id;
         this.name = name;
         // Each turn finds its program by this name, which then needs no comparing.
-this.program = program.intern();
+        this.program = program.intern();
         this.isSession = isSession;
     }
 

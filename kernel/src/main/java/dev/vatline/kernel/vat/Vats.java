@@ -16,7 +16,6 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,6 @@ public final class Vats implements Mailboxes {
 
     /** What waits for paced objects, by object. */
     final Queues<Call> pacedCalls;
-
-    
 
     private final Store store;
     private final Agenda agenda;

@@ -22,22 +22,22 @@ public final class Batch {
     private static final int MOST_SHARED_BYTES = 31;
 
     /**
- * In place of the shared bytes: the key is a <em>pair</em>, like the one before and in its space. What follows is the bits in which
- * each of its two numbers differs. Those are mostly a few low ones, which a shared start cannot leave out.
- */
-private static final int LIKE_PAIR = MOST_SHARED_BYTES + 1;
+     * In place of the shared bytes: the key is a <em>pair</em>, like the one before and in its space. What follows is the bits in which
+     * each of its two numbers differs. Those are mostly a few low ones, which a shared start cannot leave out.
+     */
+    private static final int LIKE_PAIR = MOST_SHARED_BYTES + 1;
 
-private static final int FIRST_NUMBER = 1;
-private static final int SECOND_NUMBER = FIRST_NUMBER + Long.BYTES;
-private static final int PAIR_BYTES = SECOND_NUMBER + Long.BYTES;
+    private static final int FIRST_NUMBER = 1;
+    private static final int SECOND_NUMBER = FIRST_NUMBER + Long.BYTES;
+    private static final int PAIR_BYTES = SECOND_NUMBER + Long.BYTES;
 
-/** Reads the writes of one batch. */
+    /** Reads the writes of one batch. */
     static final class Reader {
- private static final int KEYS_BYTES = 1024;
+        private static final int KEYS_BYTES = 1024;
 
         private final byte[] whole;
         private final Decoder in;
-        
+
         /** The keys so far lie one after another, in arrays of this kind. */
         private byte[] keys = {};
 
@@ -55,41 +55,42 @@ private static final int PAIR_BYTES = SECOND_NUMBER + Long.BYTES;
 
         Cell next() {
             int first = in.tag();
-int kind = first & ((1 << KIND_BITS) - 1);
-int shared = first >> KIND_BITS;
-if (shared == LIKE_PAIR && keyTo - keyFrom == PAIR_BYTES) {
-  readPair();
-} else if (shared <= Math.min(keyTo - keyFrom, MOST_SHARED_BYTES)) {
-  int rest = in.skipBytes();
-  startKey(shared, shared + rest);
-  System.arraycopy(whole, in.offset() - rest, keys, keyFrom + shared, rest);
-} else {
-  throw Decoder.unknown("key", shared);
-}
+            int kind = first & ((1 << KIND_BITS) - 1);
+            int shared = first >> KIND_BITS;
+            if (shared == LIKE_PAIR && keyTo - keyFrom == PAIR_BYTES) {
+                readPair();
+            } else if (shared <= Math.min(keyTo - keyFrom, MOST_SHARED_BYTES)) {
+                int rest = in.skipBytes();
+                startKey(shared, shared + rest);
+                System.arraycopy(whole, in.offset() - rest, keys, keyFrom + shared, rest);
+            } else {
+                throw Decoder.unknown("key", shared);
+            }
             int valueLength = kind == DELETE ? 0 : in.skipBytes();
             Cell cell = new Cell(keys, keyFrom, keyTo, kind == INSERT);
             cell.setValue(kind == DELETE ? null : whole, in.offset() - valueLength, in.offset());
             cell.isPatch = kind == PATCH;
-            return cell; }
+            return cell;
+        }
 
-private void readPair() {
-  long first = PackedRow.wordAt(keys, keyFrom + FIRST_NUMBER) ^ in.number();
-  long second = PackedRow.wordAt(keys, keyFrom + SECOND_NUMBER) ^ in.name();
-  startKey(FIRST_NUMBER, PAIR_BYTES);
-  PackedRow.setWord(keys, keyFrom + FIRST_NUMBER, first);
-  PackedRow.setWord(keys, keyFrom + SECOND_NUMBER, second);
-}
+        private void readPair() {
+            long first = PackedRow.wordAt(keys, keyFrom + FIRST_NUMBER) ^ in.number();
+            long second = PackedRow.wordAt(keys, keyFrom + SECOND_NUMBER) ^ in.name();
+            startKey(FIRST_NUMBER, PAIR_BYTES);
+            PackedRow.setWord(keys, keyFrom + FIRST_NUMBER, first);
+            PackedRow.setWord(keys, keyFrom + SECOND_NUMBER, second);
+        }
 
-private void startKey(int shared, int length) {
-  byte[] before = keys;
-  if (length > keys.length - keyTo) {
-    keys = new byte[length + Math.min(in.remaining(), KEYS_BYTES)];
-    keyTo = 0;
-  }
-  System.arraycopy(before, keyFrom, keys, keyTo, shared);
-  keyFrom = keyTo;
-  keyTo += length;
-}
+        private void startKey(int shared, int length) {
+            byte[] before = keys;
+            if (length > keys.length - keyTo) {
+                keys = new byte[length + Math.min(in.remaining(), KEYS_BYTES)];
+                keyTo = 0;
+            }
+            System.arraycopy(before, keyFrom, keys, keyTo, shared);
+            keyFrom = keyTo;
+            keyTo += length;
+        }
     }
 
     private final int partBytes;
@@ -126,7 +127,7 @@ private void startKey(int shared, int length) {
             cut();
         }
         addKey(cell, cell.isDeletion() ? DELETE : cell.isPatch ? PATCH : cell.isFresh ? INSERT : PUT);
-if (cell.values == null) {
+        if (cell.values == null) {
             return;
         }
         out.number(cell.valueLength());
@@ -157,21 +158,30 @@ if (cell.values == null) {
     }
 
     private void addKey(Cell cell, int kind) {
-  boolean isLikePair = cell.keyLength() == PAIR_BYTES && lastKeyLength == PAIR_BYTES && cell.keys[cell.keyFrom] == lastKey[0] && difference(cell, SECOND_NUMBER) >= 0;
-  if (isLikePair) {
-    out.tag(LIKE_PAIR << KIND_BITS | kind).number(difference(cell, FIRST_NUMBER)).name(difference(cell, SECOND_NUMBER));
-  } else {
-    int differs = Arrays.mismatch(lastKey, 0, lastKeyLength, cell.keys, cell.keyFrom, cell.keyTo);
-    int shared = differs < 0 ? lastKeyLength : differs;
-    out.tag(shared << KIND_BITS | kind).number(cell.keyLength() - shared).raw(cell.keys, cell.keyFrom + shared, cell.keyLength() - shared);
-  }
-  lastKeyLength = Math.min(cell.keyLength(), MOST_SHARED_BYTES);
-  System.arraycopy(cell.keys, cell.keyFrom, lastKey, 0, lastKeyLength);
-}
+        boolean isLikePair = cell.keyLength() == PAIR_BYTES
+                && lastKeyLength == PAIR_BYTES
+                && cell.keys[cell.keyFrom] == lastKey[0]
+                && difference(cell, SECOND_NUMBER) >= 0;
+        if (isLikePair) {
+            out.tag(LIKE_PAIR << KIND_BITS | kind)
+                    .number(difference(cell, FIRST_NUMBER))
+                    .name(difference(cell, SECOND_NUMBER));
+        } else {
+            int differs = Arrays.mismatch(lastKey, 0, lastKeyLength, cell.keys, cell.keyFrom, cell.keyTo);
+            int shared = differs < 0 ? lastKeyLength : differs;
+            out.tag(shared << KIND_BITS | kind)
+                    .number(cell.keyLength() - shared)
+                    .raw(cell.keys, cell.keyFrom + shared, cell.keyLength() - shared);
+        }
+        lastKeyLength = Math.min(cell.keyLength(), MOST_SHARED_BYTES);
+        System.arraycopy(cell.keys, cell.keyFrom, lastKey, 0, lastKeyLength);
+    }
 
-private long difference(Cell cell, int offset) { return PackedRow.wordAt(cell.keys, cell.keyFrom + offset) ^ PackedRow.wordAt(lastKey, offset); }
+    private long difference(Cell cell, int offset) {
+        return PackedRow.wordAt(cell.keys, cell.keyFrom + offset) ^ PackedRow.wordAt(lastKey, offset);
+    }
 
-private void cut() {
+    private void cut() {
         finishedBytes += out.size();
         parts.add(out.finish());
     }

@@ -1,19 +1,17 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Encoder;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Does to a store what a {@link BatchWriter} did to its leader's. */
 final class BatchApplier {
     private final ReplicaRows store;
-    
+
     private final Encoder patched = new Encoder();
 
     BatchApplier(ReplicaRows store) {
         this.store = store;
-        
     }
 
     /** Turns a patch into the whole row that it makes of the old one. */
@@ -38,7 +36,7 @@ final class BatchApplier {
     }
 
     void apply(List<byte[]> parts) {
-Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
+        Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             int count = 0;
             while (count < cells.length && reader.hasNext()) {
@@ -47,7 +45,6 @@ Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
                 apply(cells[index]);
-                
             }
         }
     }

@@ -2,7 +2,6 @@ package dev.vatline.log.store;
 
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,6 @@ public final class BatchWriter {
     public BatchWriter(ReplicaRows store, int partBytes) {
         this.store = store;
         this.batch = new Batch(partBytes);
-        
     }
 
     /** Writes a row, or deletes it if the value is null. */
@@ -42,7 +40,7 @@ public final class BatchWriter {
             throw new IllegalArgumentException("space " + ReplicaRows.OWN_SPACE + " is reserved");
         }
         makeRoom(0);
-held[count++] = new Cell(key, value, isInsert);
+        held[count++] = new Cell(key, value, isInsert);
     }
 
     /** As {@link Rows#writeLent}. */
@@ -59,8 +57,9 @@ held[count++] = new Cell(key, value, isInsert);
         if (value != null) {
             System.arraycopy(value.buffer(), 0, lent, cell.keyTo, valueBytes);
             cell.setValue(lent, cell.keyTo, lentBytes);
-            value.clear(); }
-held[count++] = cell;
+            value.clear();
+        }
+        held[count++] = cell;
     }
 
     /** The store, with every write so far. */
@@ -79,14 +78,13 @@ held[count++] = cell;
     public List<byte[]> finish() {
         writeHeld();
         held = new Cell[held.length];
-return batch.finish();
+        return batch.finish();
     }
 
     private void makeRoom(int bytesToCopy) {
         if (count == held.length || lentBytes + bytesToCopy > lent.length) {
             writeHeld();
         }
-        
     }
 
     private void writeHeld() {
@@ -94,7 +92,6 @@ return batch.finish();
             store.prefetch(held, count);
             for (int index = 0; index < count; index++) {
                 writeNow(held[index]);
-                
             }
             count = 0;
             lentBytes = 0;

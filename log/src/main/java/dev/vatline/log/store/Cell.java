@@ -14,11 +14,9 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** What a cell with arrays of its own takes, besides their contents. */
     static final int HEAP_BYTES = 80;
 
-    
-
     final byte[] keys;
-final int keyFrom;
-final int keyTo;
+    final int keyFrom;
+    final int keyTo;
 
     /** Null for a deletion. */
     byte @Nullable [] values;
@@ -48,11 +46,9 @@ final int keyTo;
 
     Cell(byte[] key, byte @Nullable [] value, boolean isFresh) {
         this(key, 0, key.length, isFresh);
-setValue(value, 0, value == null ? 0 : value.length);
-ownsArrays = true;
+        setValue(value, 0, value == null ? 0 : value.length);
+        ownsArrays = true;
     }
-
-    
 
     /** One to search with, or a deletion. */
     Cell(byte[] key) {
@@ -82,8 +78,6 @@ ownsArrays = true;
     byte[] detachedKey() {
         return Arrays.copyOfRange(keys, keyFrom, keyTo);
     }
-
-    
 
     void setValue(byte @Nullable [] array, int from, int to) {
         values = array;
@@ -149,9 +143,12 @@ ownsArrays = true;
     }
 
     /** Eight bytes of the key after its space, or the next eight, padded with zeros. These sort as keys do, or tie. */
-    long keyWord(int number) { return keyWordAt(1 + number * Long.BYTES); }
+    long keyWord(int number) {
+        return keyWordAt(1 + number * Long.BYTES);
+    }
 
-long keyWordAt(int offset) { int from = keyFrom + offset;
+    long keyWordAt(int offset) {
+        int from = keyFrom + offset;
         if (from + Long.BYTES <= keyTo) {
             return PackedRow.wordAt(keys, from);
         }

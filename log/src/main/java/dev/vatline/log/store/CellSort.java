@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
-import java.util.function.IntFunction;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * Puts cells in order. Comparing two of them waits for memory four times, so it sorts numbers instead: each has the
@@ -65,7 +65,8 @@ final class CellSort {
         long picked = 0;
         for (int word = 0; word < masks.length; word++) {
             if (masks[word] != 0) {
-                picked = picked << Long.bitCount(masks[word]) | Long.compress(key.keyWordAt(word * Long.BYTES), masks[word]);
+                picked = picked << Long.bitCount(masks[word])
+                        | Long.compress(key.keyWordAt(word * Long.BYTES), masks[word]);
             }
         }
         return picked;

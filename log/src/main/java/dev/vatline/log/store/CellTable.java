@@ -15,8 +15,8 @@ final class CellTable {
     private static final int MOST_UNSCANNED_LAYERS = 4;
     private static final int MOST_UNORDERED = 4096;
 
-/** This bit of a bucket's hash is cleared once its key has been put in order. */
-private static final long UNORDERED = 1L << 62;
+    /** This bit of a bucket's hash is cleared once its key has been put in order. */
+    private static final long UNORDERED = 1L << 62;
 
     private final RowArena arena;
 
@@ -107,7 +107,7 @@ private static final long UNORDERED = 1L << 62;
             return false;
         }
         long hash = old == 0 ? change.keyHash() : old >>> Integer.SIZE;
-buckets[index] = hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
+        buckets[index] = hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
         if (old == 0) {
             added(change);
         }
@@ -120,7 +120,9 @@ buckets[index] = hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change,
             ordered = new TreeSet<>();
         }
         if (scanned.add(from, to)) {
-            for (Cell cell : sorted(Arrays.stream(addresses()).filter(address -> scanned.covers(arena.cell(address))).toArray())) {
+            for (Cell cell : sorted(Arrays.stream(addresses())
+                    .filter(address -> scanned.covers(arena.cell(address)))
+                    .toArray())) {
                 addToOrder(cell);
             }
         }
@@ -143,11 +145,14 @@ buckets[index] = hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change,
 
     /** Another thread may call this once the table is no longer written. */
     Cell[] sorted() {
-        return sorted(addresses()); }
+        return sorted(addresses());
+    }
 
-private Cell[] sorted(int[] addresses) { return CellSort.sorted(addresses.length, index -> arena.cell(addresses[index])); }
+    private Cell[] sorted(int[] addresses) {
+        return CellSort.sorted(addresses.length, index -> arena.cell(addresses[index]));
+    }
 
-private int[] addresses() {
+    private int[] addresses() {
         // In the order of their addresses, cells are read from memory in one sweep.
         int[] addresses = new int[size];
         int count = 0;
@@ -204,14 +209,16 @@ private int[] addresses() {
     private void addToOrder(Cell cell) {
         if (ordered != null && scanned.covers(cell) && ordered.add(new Cell(cell.detachedKey()))) {
             orderedBytes += ORDERED_KEY_BYTES + cell.keyLength();
-buckets[indexOf(cell)] &= ~UNORDERED;
+            buckets[indexOf(cell)] &= ~UNORDERED;
         }
     }
 
     /** Moves later buckets back, so that none is cut off from where its search starts. */
     private void remove(int index, Cell key) {
-        if (ordered != null && (buckets[index] & UNORDERED) == 0 && ordered.remove(key)) { orderedBytes -= ORDERED_KEY_BYTES + key.keyLength(); }
-int mask = buckets.length - 1;
+        if (ordered != null && (buckets[index] & UNORDERED) == 0 && ordered.remove(key)) {
+            orderedBytes -= ORDERED_KEY_BYTES + key.keyLength();
+        }
+        int mask = buckets.length - 1;
         int hole = index;
         for (int next = after(hole); buckets[next] != 0; next = after(next)) {
             if (((next - homeOf(buckets[next])) & mask) >= ((next - hole) & mask)) {
@@ -235,9 +242,12 @@ int mask = buckets.length - 1;
         return index;
     }
 
-    private static int hashOf(long bucket) { return (int) ((bucket | UNORDERED) >>> Integer.SIZE); }
+    private static int hashOf(long bucket) {
+        return (int) ((bucket | UNORDERED) >>> Integer.SIZE);
+    }
 
-private int homeOf(long bucket) { return hashOf(bucket) & (buckets.length - 1);
+    private int homeOf(long bucket) {
+        return hashOf(bucket) & (buckets.length - 1);
     }
 
     private int after(int index) {

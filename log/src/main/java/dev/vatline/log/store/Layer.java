@@ -1,8 +1,8 @@
 package dev.vatline.log.store;
 
-import java.util.Objects;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +12,10 @@ final class Layer {
 
     private final @Nullable CellTable[] tables = new CellTable[ReplicaRows.SPACES];
     private final RowArena arena;
-    
+
     private final int[] spaces = new int[PREFETCHED_CELLS];
-private final int[] hashes = new int[PREFETCHED_CELLS];
-private final int[] lines = new int[PREFETCHED_CELLS * RowArena.MOST_LINES];
+    private final int[] hashes = new int[PREFETCHED_CELLS];
+    private final int[] lines = new int[PREFETCHED_CELLS * RowArena.MOST_LINES];
 
     /** Keeps the compiler from dropping the reads that only prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -82,24 +82,25 @@ private final int[] lines = new int[PREFETCHED_CELLS * RowArena.MOST_LINES];
      */
     void prefetch(Cell[] changes, int count) {
         int known = 0;
-for (int index = 0; index < count; index++) {
-  spaces[known] = changes[index].space();
-  hashes[known] = changes[index].keyHash();
-  known += tables[spaces[known]] == null ? 0 : 1;
-}
-long sum = 0;
-for (int index = 0; index < known; index++) {
-  sum += Objects.requireNonNull(tables[spaces[index]]).touchBucket(hashes[index]);
-}
-int lineCount = 0;
-for (int index = 0; index < count; index++) {
-  Cell change = changes[index];
-  CellTable table = change.isFresh ? null : tables[change.space()];
-  if (table != null) {
-    lineCount = RowArena.listLines(table.guessAddress(change.hash), PackedRow.sizeOf(change), lines, lineCount);
-  }
-}
-touched = sum + arena.touch(lines, lineCount);
+        for (int index = 0; index < count; index++) {
+            spaces[known] = changes[index].space();
+            hashes[known] = changes[index].keyHash();
+            known += tables[spaces[known]] == null ? 0 : 1;
+        }
+        long sum = 0;
+        for (int index = 0; index < known; index++) {
+            sum += Objects.requireNonNull(tables[spaces[index]]).touchBucket(hashes[index]);
+        }
+        int lineCount = 0;
+        for (int index = 0; index < count; index++) {
+            Cell change = changes[index];
+            CellTable table = change.isFresh ? null : tables[change.space()];
+            if (table != null) {
+                lineCount =
+                        RowArena.listLines(table.guessAddress(change.hash), PackedRow.sizeOf(change), lines, lineCount);
+            }
+        }
+        touched = sum + arena.touch(lines, lineCount);
     }
 
     /** As {@link CellTable#write}. */

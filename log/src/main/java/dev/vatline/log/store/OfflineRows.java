@@ -38,7 +38,7 @@ public final class OfflineRows implements Rows, Checkpoint {
 
     /** Applies a batch from a replica's log. */
     public void apply(List<byte[]> parts) {
-        
+
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             Cell cell = reader.next();
             byte[] key = cell.detachedKey();

@@ -75,11 +75,15 @@ final class PackedRow {
     }
 
     /** Eight bytes, as a number that sorts as they do. */
-static long wordAt(byte[] bytes, int at) { return (long) WORD.get(bytes, at); }
+    static long wordAt(byte[] bytes, int at) {
+        return (long) WORD.get(bytes, at);
+    }
 
-static void setWord(byte[] bytes, int at, long word) { WORD.set(bytes, at, word); }
+    static void setWord(byte[] bytes, int at, long word) {
+        WORD.set(bytes, at, word);
+    }
 
-static int header(byte[] rows, int at) {
+    static int header(byte[] rows, int at) {
         return (int) HEADER.get(rows, at);
     }
 

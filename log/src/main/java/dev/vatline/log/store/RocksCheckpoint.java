@@ -196,7 +196,9 @@ final class RocksCheckpoint implements Checkpoint {
             for (int number = 0; number < runs.size(); number++) {
                 writeTable(files.get(number), runs.get(number));
                 // Resident pages are not read again while the replica runs.
-if (space(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) { warm(Path.of(files.get(number))); }
+                if (space(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) {
+                    warm(Path.of(files.get(number)));
+                }
             }
             database.ingestExternalFile(files, ingesting);
             readAhead.forget();

@@ -18,10 +18,10 @@ final class RowArena {
     private static final int SLOT_STEP_BYTES = 16;
     private static final int LARGEST_SLOT_BYTES = 1024;
 
-/** The most cache lines of one cell that are fetched ahead. */
-static final int MOST_LINES = 6;
+    /** The most cache lines of one cell that are fetched ahead. */
+    static final int MOST_LINES = 6;
 
-private static final int LINE_STEPS = 64 / SLOT_STEP_BYTES;
+    private static final int LINE_STEPS = 64 / SLOT_STEP_BYTES;
 
     /** For each size, a stack of free slots. A linked list through the slots would miss the processor's cache at each one. */
     private final int[][] freeSlots = new int[LARGEST_SLOT_BYTES / SLOT_STEP_BYTES + 1][0];
@@ -93,7 +93,7 @@ private static final int LINE_STEPS = 64 / SLOT_STEP_BYTES;
 
     /** It is good until its address is removed. */
     Cell cell(int address) {
-        
+
         return address < 0
                 ? Objects.requireNonNull(large.get(~address))
                 : PackedRow.read(chunk(address), offset(address));
@@ -104,24 +104,28 @@ private static final int LINE_STEPS = 64 / SLOT_STEP_BYTES;
     }
 
     /** Adds to a list an address in each cache line of a cell of about this size, and returns the list's new length. */
-static int listLines(int address, int sizeBytes, int[] lines, int count) {
-  if (address < 0) { return count; }
-  int last = Math.min(Math.ceilDiv(sizeBytes, SLOT_STEP_BYTES), (MOST_LINES - 1) * LINE_STEPS);
-  int end = count;
-  for (int step = 0; step < last; step += LINE_STEPS) { lines[end++] = address + step; }
-  lines[end] = address + last;
-  return end + 1;
-}
+    static int listLines(int address, int sizeBytes, int[] lines, int count) {
+        if (address < 0) {
+            return count;
+        }
+        int last = Math.min(Math.ceilDiv(sizeBytes, SLOT_STEP_BYTES), (MOST_LINES - 1) * LINE_STEPS);
+        int end = count;
+        for (int step = 0; step < last; step += LINE_STEPS) {
+            lines[end++] = address + step;
+        }
+        lines[end] = address + last;
+        return end + 1;
+    }
 
-/** Reads at some addresses, for the sake of having them in the processor's cache. They may lie past a chunk's end. */
-int touch(int[] lines, int count) {
-  int sum = 0;
-  for (int index = 0; index < count; index++) {
-    byte[] chunk = chunks[Math.min(lines[index] >>> OFFSET_BITS, chunks.length - 1)];
-    sum += chunk[Math.min(offset(lines[index]), chunk.length - 1)];
-  }
-  return sum;
-}
+    /** Reads at some addresses, for the sake of having them in the processor's cache. They may lie past a chunk's end. */
+    int touch(int[] lines, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            byte[] chunk = chunks[Math.min(lines[index] >>> OFFSET_BITS, chunks.length - 1)];
+            sum += chunk[Math.min(offset(lines[index]), chunk.length - 1)];
+        }
+        return sum;
+    }
 
     boolean hasKeyOf(int address, Cell probe) {
         return (address < 0

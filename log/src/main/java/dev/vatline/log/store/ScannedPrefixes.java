@@ -25,10 +25,12 @@ final class ScannedPrefixes {
         int differs = Arrays.mismatch(from.keys, from.keyFrom, from.keyTo, to.keys, to.keyFrom, to.keyTo);
         int length = Math.min(differs < 0 ? from.keyLength() : differs, LONGEST_BYTES);
         // A session lists one kind of its rows, which must not put all its idempotency keys in order.
-boolean isOneKind = differs == LONGEST_BYTES && from.keyLength() > differs && to.keyLength() == differs + 1
-  && (to.keys[to.keyFrom + differs] & 0xFF) == (from.keys[from.keyFrom + differs] & 0xFF) + 1;
-length += isOneKind ? 1 : 0;
-Cell shared = new Cell(from.keys, from.keyFrom, from.keyFrom + length, false);
+        boolean isOneKind = differs == LONGEST_BYTES
+                && from.keyLength() > differs
+                && to.keyLength() == differs + 1
+                && (to.keys[to.keyFrom + differs] & 0xFF) == (from.keys[from.keyFrom + differs] & 0xFF) + 1;
+        length += isOneKind ? 1 : 0;
+        Cell shared = new Cell(from.keys, from.keyFrom, from.keyFrom + length, false);
         if (covers(shared)) {
             return false;
         }
