@@ -3,7 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.flow.Costs;
-import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import java.util.ArrayList;
@@ -16,21 +15,12 @@ import org.jspecify.annotations.Nullable;
  * the frame are described in terms of it.
  */
 public final class Envelope {
-    /** A call or an answer that costs less is encoded at once. By the seal it would have left the processor's cache. */
-    private static final int SMALL_COST = 2048;
-
     private final int receiver;
     private final long position;
     private final long[] after;
     private final long flow;
     private @Nullable Frame frame;
     private long roughCost;
-
-    /** Null unless it goes to another kernel. */
-    private @Nullable Encoder encoder;
-
-    private byte @Nullable [] encoded;
-
     private boolean isStranded;
 
     Envelope(int receiver, long position, long[] after, long flow) {
@@ -57,11 +47,6 @@ public final class Envelope {
         return isStranded || (frame instanceof MoveFrame.Detour detour && detour.isStranded());
     }
 
-    Envelope encodingWith(Encoder spare) {
-        encoder = spare;
-        return this;
-    }
-
     void strand() {
         isStranded = true;
     }
@@ -84,21 +69,11 @@ public final class Envelope {
     public long fill(Frame contents) {
         frame = contents;
         roughCost = Costs.FRAME_BYTES + contents.sizeBytes();
-        if (encoder != null
-                && roughCost < SMALL_COST
-                && (contents instanceof Call || contents instanceof Frame.Resolved)) {
-            write(encoder);
-            encoded = encoder.finish();
-        }
         return position;
     }
 
     void write(Encoder out) {
-        if (encoded == null) {
-            frame().write(out.names(after));
-        } else {
-            out.raw(encoded, 0, encoded.length);
-        }
+        frame().write(out.names(after));
     }
 
     /** Reads the frames of a bundle, which must be all that is left. */

@@ -55,7 +55,6 @@ public final class Links {
             Comparator.<Link>comparingLong(link -> link.scheduledMillis).thenComparingInt(link -> link.peer));
     private final Deque<Envelope> local = new ArrayDeque<>();
     private final Deque<Envelope> returned = new ArrayDeque<>();
-    private final Encoder frameEncoder = new Encoder();
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nearestDueMillis = Long.MAX_VALUE;
@@ -118,7 +117,7 @@ public final class Links {
         Link link = link(receiver);
         link.transmitBy(nowMillis, isUrgent);
         touch(link);
-        return link.outbox.post(self, after, agenda.flow()).encodingWith(frameEncoder);
+        return link.outbox.post(self, after, agenda.flow());
     }
 
     private Envelope postToClosed(int receiver, long[] after, boolean isUrgent) {
