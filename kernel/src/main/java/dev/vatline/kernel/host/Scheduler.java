@@ -39,7 +39,6 @@ public record Scheduler(
         MoveTables moves,
         Ending ending,
         VatMeters meters,
-
         Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
@@ -51,7 +50,6 @@ public record Scheduler(
             return 1;
         }
         meters.start(vat);
-
         if (vat.isEnding) {
             heldTurns.remove(id);
         } else if (!turns.isReady(vat)) {
