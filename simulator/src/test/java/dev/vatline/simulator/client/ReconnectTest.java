@@ -47,6 +47,25 @@ class ReconnectTest extends ClientTestBase {
     }
 
     @Test
+    void aSessionGoesStraightToTheLeaderThatAnotherOfItsDialerHasFound() {
+        List<Address> dialled = new ArrayList<>();
+        Dialer dialer = (address, loop, listener) -> {
+            dialled.add(address);
+            return process.host().dial(address, loop, listener);
+        };
+        Address seed = Host.addressOf(world.nodesIn("west").getFirst().name());
+        var options = ClientOptions.of(List.of(seed), null, World.TOKEN).onKernel(0);
+        world.leaderOf(0).crash();
+        for (int session = 0; session < 2; session++) {
+            dialled.clear();
+            Client next = Client.open(options, process.loop(), dialer, world.random(), world::runUntil);
+            var _ = next.await(next.lookup("desk", Desk.class));
+        }
+
+        assertThat(dialled).containsExactly(seed, Host.addressOf(world.leaderOf(0).name()));
+    }
+
+    @Test
     void aSilentLeaderCostsAboutASecond() {
         assertThat(millisLostTo(SimulatedNode::pause)).isLessThan(1500);
     }
