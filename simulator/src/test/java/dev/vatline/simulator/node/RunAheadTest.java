@@ -99,15 +99,16 @@ class RunAheadTest {
         warm();
         Promise<Integer> stalled = west.getFirst().visit(west.subList(1, 3));
         world.run(Duration.ofMillis(60));
-        SimulatedNode leader = world.leaderOf(3);
+        SimulatedNode leader = world.leaderOf(4);
         leader.pause();
-        var _ = west.getFirst().visit(west.subList(1, 3));
-        world.run(Duration.ofMillis(150));
+        world.run(Duration.ofMillis(100));
+        var _ = west.get(2).visit(west.subList(0, 1));
+        world.run(Duration.ofMillis(50));
         leader.resume();
         client.await(stalled);
         world.run(Duration.ofMillis(200));
 
-        assertThat(world.runUntil(west.getFirst().visit(west.subList(1, 3))::succeeded, Duration.ofMillis(100)))
+        assertThat(world.runUntil(west.get(2).visit(west.subList(0, 2))::succeeded, Duration.ofMillis(100)))
                 .isTrue();
     }
 
