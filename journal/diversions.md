@@ -52,7 +52,7 @@ A log takes no diversion within a region, since it commits with its third replic
 | Two neighbours lose each other | 1.1 / 2.3 s | 1.2 / 2.4 s |
 | The same, in one direction | 1.5 / 2.4 s | |
 
-The real runs are single ones, on four crowded cores.
+The real runs are single ones, on four crowded cores. Under `spread`, a later build gave 2.4 s for the first row and 2.1 for the second.
 
 Among 1,002 simulated nodes, the staggered restart now makes 21 dials a node. Cutting off the region of the map's leader for 30 s makes 18, where 600 nodes made 500.
 That is 18 among 150 nodes too, so it does not grow. The aim was five, and each part of the rest buys something:

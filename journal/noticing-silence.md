@@ -25,6 +25,9 @@ A pause of 0.2 s is rare on a healthy machine, and common on a crowded one. So a
 It learns from its own timers and from late answers. The hint is ignored while elections are backing off. A first long pause with no warning still costs one election.
 `pause` and `slow-node` each had exactly one election in every run. There was no run of an hour on separate machines.
 
+**A collector's pause** cannot be told from a process that has stopped, since the machine acknowledges packets in both. Waiting 0.1 s longer for such a machine would miss the aim for `pause`, so nothing was changed.
+In the simulator a first pause of 250 ms caused no election. One of 350 ms did, and its worst chain was 392 ms late, which is about what waiting would have cost.
+
 ## A killed leader
 
 The election now starts 20 ms after the connection closes, with no wait for a tick, and followers send no client to the lost leader. In the simulator a kill then costs a call 55 to 100 ms.
@@ -57,4 +60,6 @@ Now idle sessions give way, the others wait for as long as the crowd needs, and 
 | 69314b82, run by itself: handshakes no longer rest on four cores or more | 1.9, 4.4, 4.4 | 2.7, 7.2, 9.7 |
 
 So the aim of 5 s was **met in one run of three**. In that one, the follower that clients try first had won the election. In the others every session needed two handshakes.
-Not tried: letting the sessions of one process share what they learn of the leader.
+
+The sessions of one dialer now share the leader that they find, so only the first few try the wrong follower. Sessions in separate processes gain nothing.
+On four crowded cores, one run still took 12.9 s, with a median of 6.0.

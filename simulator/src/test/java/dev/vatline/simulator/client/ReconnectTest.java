@@ -62,7 +62,8 @@ class ReconnectTest extends ClientTestBase {
             var _ = next.await(next.lookup("desk", Desk.class));
         }
 
-        assertThat(dialled).containsExactly(seed, Host.addressOf(world.leaderOf(0).name()));
+        assertThat(dialled)
+                .containsExactly(seed, Host.addressOf(world.leaderOf(0).name()));
     }
 
     @Test
