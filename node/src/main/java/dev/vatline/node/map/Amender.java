@@ -66,6 +66,7 @@ final class Amender {
             case Amendment.Abandon(List<Integer> kernels, String region) -> {
                 amender.abandon(kernels);
                 amender.abandonNodes(region);
+                Planner.turnBack(amender.draft, roll);
             }
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);

@@ -110,6 +110,22 @@ final class Planner {
                 : List.of();
     }
 
+    /**
+     * Calls off the moves into a region whose nodes have just been abandoned. That cannot wait for a {@link #step}: if they
+     * returned first, the kernels would arrive, and have nowhere to go from there.
+     */
+    static void turnBack(CharterDraft draft, CheckIns roll) {
+        Planner planner = new Planner(draft, roll, new Measurements(), new Rests());
+        for (Seat before : draft.liveKernels()) {
+            for (int node : before.replicas()) {
+                if (!draft.isActive(node) && !roll.isPresent(node) && planner.usable(draft.regionOf(node)).isEmpty()) {
+                    Seat seat = draft.kernels().get(before.kernel());
+                    planner.stillAtHand(seat, node).ifPresent(to -> draft.put(new Shift(seat, node, to).result()));
+                }
+            }
+        }
+    }
+
     /** Whether enough of a group is up for it to change its members. */
     static boolean canChange(Seat seat, CheckIns roll) {
         long present = seat.holders().stream().filter(roll::isPresent).count();

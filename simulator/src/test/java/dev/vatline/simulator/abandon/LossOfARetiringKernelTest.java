@@ -73,6 +73,29 @@ class LossOfARetiringKernelTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aKernelOnItsWayHomeTurnsBackThoughItsAbandonedRegionReturnsAtOnce(int replicas) {
+        startRetiring(replicas, "east");
+        world.runUntil(() -> world.nodesIn("east").stream()
+                .anyMatch(node -> node.drivers().stream().anyMatch(driver -> driver.id() == RETIRING)));
+        site.amend(new Amendment.Keep(List.of(RETIRING)));
+        world.runUntil(() -> world.map().kernel(RETIRING).replicas().stream().anyMatch(this::isInTheSouth));
+
+        site.loseTheSouth();
+        world.heal();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(world.map().kernel(RETIRING).holders()).hasSize(replicas).noneMatch(this::isInTheSouth);
+        assertThat(world.map().members()).noneMatch(node -> isInTheSouth(node.id()));
+        site.repair();
+        assertThatTheBookIsWhole();
+    }
+
+    private boolean isInTheSouth(int node) {
+        return world.map().node(node).region().equals("south");
+    }
+
     /** Four of its six holders still answer, but three of those have no vote. */
     @Test
     void aKernelThatLosesTwoNodesAsItSetsOutCanBeAbandoned() {
