@@ -97,7 +97,7 @@ public enum Space {
     STALLED_CALLS(41),
     /** (object, or step that is parked alone; index): a continuation in a stall. */
     STALLED_STEPS(42),
-    /** (vat, promise): how many continuations in stalls awaited it. */
+    /** (vat, promise): how many continuations in stalls awaited it. Beside a broken one: the object that waits for them. */
     STALLED_PROMISES(43),
     /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
     GAPS(44),

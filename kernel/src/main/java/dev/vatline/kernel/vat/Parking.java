@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Queues;
@@ -85,7 +84,7 @@ public final class Parking {
     private final Table<Call> stalledCalls;
     private final Queues<StalledStep> steps;
 
-    /** By vat and promise: how many stalled steps awaited it. */
+    /** By vat and promise: how many stalled steps awaited it. See also {@link #followerKey}. */
     private final Table<Long> awaited;
 
     public Parking(
@@ -414,16 +413,36 @@ public final class Parking {
         if (awaited.size() == 0) {
             return false;
         }
+        if (followsBrokenPromise(vat, call)) {
+            return true;
+        }
         if (Via.contains(call.via(), Via.PRUNED)) {
             // It may have come through any promise that has retired since it settled to the call's target.
             return Arrays.stream(awaited.minors(vat.id, 0, Integer.MAX_VALUE))
-                    .anyMatch(promise -> leadsTo(vat, promise, call.target()));
+                    .anyMatch(name -> Names.isPromise(name) && leadsTo(vat, name, call.target()));
         }
         return Arrays.stream(call.via())
                 .anyMatch(name -> awaited.peek(vat.id, name) != null && leadsTo(vat, name, call.target()));
     }
 
-    /** Only such a promise wakes that stall when its steps have run. One that has broken has no resolution to come first. */
+    /** A promise that has broken for this vat alone still brings calls. Its entry does not name their object, so this notes it. */
+    private boolean followsBrokenPromise(Vat vat, Call call) {
+        for (long promise : Via.promises(call.via())) {
+            if (awaited.peek(vat.id, promise) != null
+                    && protocol.clists.outcome(vat.id, promise) instanceof Outcome.Failure
+                    && awaited.editOrAdd(vat.id, followerKey(promise), call::target) == call.target()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Where {@link #awaited} has the object whose calls follow the steps on a broken promise. */
+    private static long followerKey(long promise) {
+        return Names.beside(promise, 0, Names.Kind.OBJECT);
+    }
+
+    /** Such a promise wakes that stall when its steps have run. */
     private boolean leadsTo(Vat vat, long promise, long object) {
         return new Outcome.Reference(object).equals(protocol.clists.outcome(vat.id, promise));
     }
@@ -444,16 +463,20 @@ public final class Parking {
             if (others > 0) {
                 awaited.add(vat.id, promise, others);
             } else {
-                wakeTarget(vat, protocol.clists.peek(vat.id, promise));
+                wakeTarget(vat, promise);
             }
         }
         protocol.clists.unmention(vat.id, promises);
     }
 
-    /** Calls that came through a promise have settled it, so its entry says whose stall they are in. */
-    private void wakeTarget(Vat vat, @Nullable Entry promise) {
-        if (promise != null && promise.outcome() instanceof Outcome.Reference(long target)) {
+    /** Calls that came through a promise have settled it, so its entry says whose stall they are in, unless it had broken. */
+    private void wakeTarget(Vat vat, long promise) {
+        if (protocol.clists.outcome(vat.id, promise) instanceof Outcome.Reference(long target)) {
             wake(vat, target);
+        }
+        Long follower = awaited.remove(vat.id, followerKey(promise));
+        if (follower != null) {
+            wake(vat, follower);
         }
     }
 

@@ -118,7 +118,9 @@ final class Planner {
         Planner planner = new Planner(draft, roll, new Measurements(), new Rests());
         for (Seat before : draft.liveKernels()) {
             for (int node : before.replicas()) {
-                if (!draft.isActive(node) && !roll.isPresent(node) && planner.usable(draft.regionOf(node)).isEmpty()) {
+                if (!draft.isActive(node)
+                        && !roll.isPresent(node)
+                        && planner.usable(draft.regionOf(node)).isEmpty()) {
                     Seat seat = draft.kernels().get(before.kernel());
                     planner.stillAtHand(seat, node).ifPresent(to -> draft.put(new Shift(seat, node, to).result()));
                 }
