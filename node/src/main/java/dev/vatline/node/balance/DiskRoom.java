@@ -47,8 +47,10 @@ public final class DiskRoom {
 
     /** Whether a move that could be left out may be made. Tight nodes still trade with each other, since they may share a volume. */
     boolean allows(Shift shift) {
-        return !shift.copies()
-                || fitsWell(shift.seat(), shift.to())
+        if (!shift.copies()) {
+ return isNearlyFull(shift.from()) || !isNearlyFull(shift.to());
+}
+return fitsWell(shift.seat(), shift.to())
                 || (isTight(shift.from()) && fits(shift.seat(), shift.to()));
     }
 

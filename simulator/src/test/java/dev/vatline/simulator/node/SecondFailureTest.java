@@ -87,14 +87,15 @@ class SecondFailureTest {
         assertServesWithin(Duration.ofSeconds(5));
     }
 
-    @Test
-    void aRegionThatHasLongBeenCutOffRestartsANodeBesideADeadOne() {
+    @ParameterizedTest
+@ValueSource(ints = {1, 2})
+void aRegionThatHasLongBeenCutOffRestartsNodesBesideADeadOne(int count) {
         start(World.plan());
         world.node("east-2").destroy();
         world.run(Duration.ofSeconds(6));
         var _ = world.isolate("east");
         world.run(Duration.ofSeconds(15));
-        restart(world.node("east-1"));
+world.nodesIn("east").subList(2 - count, 2).forEach(SecondFailureTest::restart);
 
         assertServesWithin(SOON);
     }
