@@ -103,7 +103,7 @@ The first two designs had 44,324 random runs between them. Single decisions then
 | `GateStorm` | 30,000 |
 | `Storm` | 3,000 |
 
-Those ran before leaders dropped the reserves of silent keepers. After that change and its fix, FINAL.
+Those ran before leaders dropped the reserves of silent keepers.
 
 Nine real nodes on four busy cores passed two runs of two minutes, with one second failure after another under load. None needed an override or lost anything, and each kernel had a leader within ten seconds of its node's start.
 

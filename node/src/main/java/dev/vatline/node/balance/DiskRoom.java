@@ -48,10 +48,9 @@ public final class DiskRoom {
     /** Whether a move that could be left out may be made. Tight nodes still trade with each other, since they may share a volume. */
     boolean allows(Shift shift) {
         if (!shift.copies()) {
- return isNearlyFull(shift.from()) || !isNearlyFull(shift.to());
-}
-return fitsWell(shift.seat(), shift.to())
-                || (isTight(shift.from()) && fits(shift.seat(), shift.to()));
+            return isNearlyFull(shift.from()) || !isNearlyFull(shift.to());
+        }
+        return fitsWell(shift.seat(), shift.to()) || (isTight(shift.from()) && fits(shift.seat(), shift.to()));
     }
 
     public long sizeOf(Seat seat) {

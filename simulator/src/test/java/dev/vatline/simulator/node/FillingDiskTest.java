@@ -31,7 +31,7 @@ class FillingDiskTest {
         assertThat(operator.health().notices())
                 .contains("these disks are nearly full: east-0 (4% free), east-1 (4% free)");
         assertThat(operator.health().moves()).noneMatch(move -> move.to().matches("east-[01]"));
-nodes.subList(0, 2).forEach(node -> node.fillDisk(true));
+        nodes.subList(0, 2).forEach(node -> node.fillDisk(true));
 
         assertThat(List.of(replicasOn(0), replicasOn(1))).containsOnly(0L);
         assertThat(client.await(tally.count(2))).isEqualTo(2);
@@ -42,7 +42,9 @@ nodes.subList(0, 2).forEach(node -> node.fillDisk(true));
         fill(95, nodes.subList(0, 1));
         fill(85, nodes.subList(0, 1));
         assertThat(replicasOn(0)).isZero();
-assertThat(operator.health().moves()).isNotEmpty().noneMatch(move -> move.to().equals("east-0"));
+        assertThat(operator.health().moves())
+                .isNotEmpty()
+                .noneMatch(move -> move.to().equals("east-0"));
 
         fill(70, nodes.subList(0, 1));
         assertThat(replicasOn(0)).isEqualTo(3);

@@ -88,14 +88,14 @@ class SecondFailureTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 2})
-void aRegionThatHasLongBeenCutOffRestartsNodesBesideADeadOne(int count) {
+    @ValueSource(ints = {1, 2})
+    void aRegionThatHasLongBeenCutOffRestartsNodesBesideADeadOne(int count) {
         start(World.plan());
         world.node("east-2").destroy();
         world.run(Duration.ofSeconds(6));
         var _ = world.isolate("east");
         world.run(Duration.ofSeconds(15));
-world.nodesIn("east").subList(2 - count, 2).forEach(SecondFailureTest::restart);
+        world.nodesIn("east").subList(2 - count, 2).forEach(SecondFailureTest::restart);
 
         assertServesWithin(SOON);
     }
