@@ -72,6 +72,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Kernels for cores](kernels-for-cores.md) | Sizing a cluster's kernels by its machines |
 | [Cadence](cadence.md) | Fewer packets and commits on a busy node, and why 30 machines still miss their times |
 | [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
+| [What rows and turns still cost](what-rows-still-cost.md) | A shorter log for 4%, fetching ahead that gained nothing, and followers that apply less |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Diversions](diversions.md) | Going round a cut between two regions, and copies in escrow |

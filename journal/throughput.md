@@ -67,7 +67,7 @@ after a batch of 16 turns. That gives up the gain at 32 in flight, but a hop of 
 
 Java has no prefetch instruction, but the processor overlaps independent loads in a short loop. Before a vat's slice, `Lookahead` follows
 one pointer at a time for all of the next mail. The first two runs gave -2% and +5%, and it was dropped. With the machine's memory busier,
-five more gave +5 to +10%, and it came back.
+five more gave +5 to +10%, and it came back. It was [deleted](what-rows-still-cost.md#what-failed) when runs side by side showed no gain.
 
 ## What did not help
 
