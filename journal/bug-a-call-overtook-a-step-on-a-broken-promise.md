@@ -12,6 +12,8 @@
 | Note the waiting object in a new kind of row | A move saves its place among the kinds by their index, so moves that a release saved would need converting. |
 | Note it beside the promise's count of steps | Chosen. |
 
-**Cost.** One row while such a call waits.
+The first fix missed a call whose [long path had been pruned](bug-paths-of-promises-that-nobody-holds.md), and no longer named `p`. Such a call now follows every stalled step on a promise that a loss has broken. If several objects come to wait so, all the vat's stalls are woken.
+
+**Cost.** One row while such a call waits. After a loss, a call through more than 32 promises can wait for a parked step that it need not follow.
 
 **Test.** `ParkedOnABrokenPromiseTest`.

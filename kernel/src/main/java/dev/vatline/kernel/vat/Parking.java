@@ -70,6 +70,8 @@ public final class Parking {
         }
     }
 
+    private static final long SEVERAL = Names.NONE;
+
     public final ParkedTurns parkedTurns;
     public final Queues<Call> calls;
 
@@ -413,38 +415,31 @@ public final class Parking {
         if (awaited.size() == 0) {
             return false;
         }
-        if (followsBrokenPromise(vat, call)) {
-            return true;
-        }
-        if (Via.contains(call.via(), Via.PRUNED)) {
-            // It may have come through any promise that has retired since it settled to the call's target.
-            return Arrays.stream(awaited.minors(vat.id, 0, Integer.MAX_VALUE))
-                    .anyMatch(name -> Names.isPromise(name) && leadsTo(vat, name, call.target()));
-        }
-        return Arrays.stream(call.via())
-                .anyMatch(name -> awaited.peek(vat.id, name) != null && leadsTo(vat, name, call.target()));
-    }
-
-    /** A promise that has broken for this vat alone still brings calls. Its entry does not name their object, so this notes it. */
-    private boolean followsBrokenPromise(Vat vat, Call call) {
-        for (long promise : Via.promises(call.via())) {
-            if (awaited.peek(vat.id, promise) != null
-                    && protocol.clists.outcome(vat.id, promise) instanceof Outcome.Failure
-                    && awaited.editOrAdd(vat.id, followerKey(promise), call::target) == call.target()) {
+        // A pruned list has lost promises that have retired, so the call may have come through any.
+        long[] candidates =
+                Via.contains(call.via(), Via.PRUNED) ? awaited.minors(vat.id, 0, Integer.MAX_VALUE) : call.via();
+        for (long promise : Via.promises(candidates)) {
+            Outcome outcome = awaited.peek(vat.id, promise) == null ? null : protocol.clists.outcome(vat.id, promise);
+            if (outcome instanceof Outcome.Reference(long object) && object == call.target()) {
+                return true;
+            }
+            // A promise that has broken for this vat alone still brings others' calls.
+            if (outcome instanceof Outcome.Failure failure
+                    && (Errors.isLoss(failure) || Via.contains(call.via(), promise))) {
+                Long known = awaited.peek(vat.id, followerKey(promise));
+                awaited.put(
+                        vat.id,
+                        followerKey(promise),
+                        known == null || known == call.target() ? call.target() : SEVERAL);
                 return true;
             }
         }
         return false;
     }
 
-    /** Where {@link #awaited} has the object whose calls follow the steps on a broken promise. */
+    /** Where {@link #awaited} has the object whose calls follow the steps on a broken promise, or {@link #SEVERAL}. */
     private static long followerKey(long promise) {
         return Names.beside(promise, 0, Names.Kind.OBJECT);
-    }
-
-    /** Such a promise wakes that stall when its steps have run. */
-    private boolean leadsTo(Vat vat, long promise, long object) {
-        return new Outcome.Reference(object).equals(protocol.clists.outcome(vat.id, promise));
     }
 
     private void pushStep(Vat vat, long owner, Stall stall, long id, Continuation step) {
@@ -476,7 +471,8 @@ public final class Parking {
         }
         Long follower = awaited.remove(vat.id, followerKey(promise));
         if (follower != null) {
-            wake(vat, follower);
+            long[] objects = follower == SEVERAL ? stalls.minors(vat.id, 0, Integer.MAX_VALUE) : new long[] {follower};
+            Arrays.stream(objects).filter(object -> !isOfOneStep(object)).forEach(object -> wake(vat, object));
         }
     }
 

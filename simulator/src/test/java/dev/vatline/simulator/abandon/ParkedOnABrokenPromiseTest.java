@@ -65,49 +65,86 @@ class ParkedOnABrokenPromiseTest {
     private final Site site = Site.small();
     private final World world = site.world;
     private final Client client = site.client;
-    private Promise<String> through;
+    private final Deferred<Listener> later = client.newPromise();
+    private Listener bob;
+    private Listener cy;
 
     @BeforeEach
-    void parkTheStepAndCallThroughItsPromise() {
+    void parkTheStep() {
         hasBug = true;
         heard = "nothing";
         Waiter ann = client.await(
                 client.create("ann", Waiter.class, Blueprint.of(Ann.class).onKernel(2)));
         site.move("ann", 0);
-        Deferred<Listener> later = client.newPromise();
         client.await(ann.await(later.promise()));
         site.move("ann", 1);
-        Listener bob = client.await(ann.colleague());
-        through = later.promise().as(Listener.class).heard();
+        bob = client.await(ann.colleague());
+        cy = client.await(ann.colleague());
         site.abandonTheSouth();
         world.settle();
         assertThat(world.census().parkedTurns()).isOne();
-
-        later.resolver().resolve(bob);
-        world.settle();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theCallFollowsTheStep(boolean restarts) {
+    void aCallThroughItFollowsTheStep(boolean restarts) {
+        Promise<String> through = later.promise().as(Listener.class).heard();
+        resolve();
         if (restarts) {
             site.restart(1);
         }
+
+        assertThatItFollowsTheStep(through);
+    }
+
+    @Test
+    void soDoesOneWhoseLongPathNoLongerNamesThePromise() {
+        Listener far = longPathTo(later.promise());
+        Deferred<Listener> unrelated = client.newPromise();
+        Listener farToo = longPathTo(unrelated.promise());
+        unrelated.resolver().resolve(cy);
+        resolve();
+        Promise<String> through = far.heard();
+        Promise<String> other = farToo.heard();
+        world.settle();
+
+        assertThatItFollowsTheStep(through);
+        assertThat(other.succeeded()).isTrue();
+    }
+
+    @Test
+    void theCallGoesOnOnceTheStepIsFailed() {
+        Promise<String> through = later.promise().as(Listener.class).heard();
+        resolve();
+        assertThat(through.isSettled()).isFalse();
+
+        decide(Decide.Action.FAIL);
+
+        assertThat(client.await(through)).isEqualTo("nothing");
+    }
+
+    private Listener longPathTo(Promise<Listener> end) {
+        Promise<Listener> start = end;
+        for (int i = 0; i < 100; i++) {
+            Deferred<Listener> earlier = client.newPromise();
+            earlier.resolver().forward(start);
+            start = earlier.promise();
+        }
+        return start.as(Listener.class);
+    }
+
+    private void resolve() {
+        later.resolver().resolve(bob);
+        world.settle();
+    }
+
+    private void assertThatItFollowsTheStep(Promise<String> through) {
         hasBug = false;
         decide(Decide.Action.RETRY);
 
         assertThat(client.await(through)).isEqualTo("Abandoned");
         world.settle();
         world.assertTablesEmpty();
-    }
-
-    @Test
-    void theCallGoesOnOnceTheStepIsFailed() {
-        assertThat(through.isSettled()).isFalse();
-
-        decide(Decide.Action.FAIL);
-
-        assertThat(client.await(through)).isEqualTo("nothing");
     }
 
     private void decide(Decide.Action action) {
