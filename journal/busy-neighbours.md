@@ -69,3 +69,17 @@ A vat's entry stays until its last frames have passed. So the entries, which the
 Stopping the clearing at such an entry would have needed no list. But a survey waits for the clearing, and the frame may wait for that survey's repair. The list holds 4,096 frames, and for any more the move waits for their whole links.
 
 The random runs caught one mistake. An entry that was let go and given again keeps the number of its old last frame, though its handle may have turned to another link.
+
+## On real nodes
+
+Three new hogs time a neighbour's use of the flooded queue. These are single runs, old and new in turn, on four cores of a crowded machine.
+
+| `bench overload hog` | Neighbour's worst before, ms | After | The flood's own time, s |
+|---|---|---|---|
+| `slow` | 2,500 | 947 | From 11.7 to 12.1 |
+| `timers --seconds 0` | 3,935 | 199 | From 14.1 to 14.6 |
+| `directory --seconds 0` | 4,832 | 576 | From 11.3 to 12.0 |
+
+Beside `slow`, small calls' p99 was 25 ms over the usual before, and 68 after. On a quiet machine it was 10 after. Taking the flood in at full speed may be the cause. What is left of the neighbours' worst times was not traced.
+
+A plain call costs no more. `PeakCostTest` counted 32.57 lookups, 0.19 reads and 5.82 writes before, and 32.41, 0.19 and 5.81 after, with other changes in between.

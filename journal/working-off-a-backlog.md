@@ -82,3 +82,5 @@ So a vat that was behind stopped for a round trip a dozen times a second. A wait
 | Usual times after | 23 s | 27 s |
 
 Only the counts can be trusted: two other runs before the change took 24 and 49 s. The first guess had been that [slow vats' mail now counts for less](busy-neighbours.md). But without that change the inboxes held 160,000.
+
+On eight quiet cores, `recover cut` at 55% of capacity then took 37 s in one run, where arithmetic allows 24. It had once taken 63. A run of 4f34d690 beside it had not ended after 290 s in all, so this change's own gain in time is not known.
