@@ -40,6 +40,15 @@ final class RealDiskTest {
     }
 
     @Test
+    void aVolumeIsAsFullAsDfSays() throws IOException {
+        RealDisk disk = new RealDisk(folder);
+        try (var df = new ProcessBuilder("df", "-P", folder.toString()).start().inputReader()) {
+            double percent = Double.parseDouble(df.lines().toList().getLast().replaceAll(".* (\\d+)%.*", "$1"));
+            assertThat(100 - 100.0 * disk.freeBytes() / disk.totalBytes()).isBetween(percent - 2, percent + 2);
+        }
+    }
+
+    @Test
     void rowsSurviveCheckpointsAndRestarts() {
         for (int round = 0; round < 3; round++) {
             try (RealReplica replica = RealReplica.alone(folder, SMALL)) {

@@ -55,7 +55,7 @@ public interface Disk {
         return list().stream().mapToLong(this::bytesOf).sum();
     }
 
-    /** The size of its volume, or zero if that is not known. */
+    /** The size of its volume without the reserved blocks, or zero if that is not known. */
     long totalBytes();
 
     /** How much more can be written to its volume. */

@@ -110,7 +110,8 @@ public record RealDisk(Path path, LongSupplier leastSyncNanos) implements Disk {
 
     @Override
     public long totalBytes() {
-        return path.toFile().getTotalSpace();
+        long usedBytes = path.toFile().getTotalSpace() - path.toFile().getFreeSpace();
+        return usedBytes + freeBytes();
     }
 
     @Override
