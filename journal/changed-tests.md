@@ -633,3 +633,5 @@ Another model that made none of them read what the second reading left out, and 
 | `RandomRunsTest.tablesFollowWhatIsLive*` has links with larger chunks | Once calls could pass a watch, seed 4 took another course, and released 1,200 calls at once. Their link paced them over 7 ms, as it should, but the check of times assumes a fixed delay. Seeds, workload, bounds and oracle are unchanged, and the short timed runs keep the usual links. The long ones are **blind to pacing**. |
 
 The random runs with a quota now start their tenants once every node has it. About one run in a hundred had a tenant grow on a node that had not heard yet, which the manual now states.
+
+`RecentRowsTest` is looser. Recent rows now share one array, where two can collide, so it demands that over 95% of 10,000 small rows stay cached, and no longer all. Its check of their values is unchanged.
