@@ -1,5 +1,8 @@
 # Two intact replicas of three go on
 
+**The problem.** On 36 real nodes, a kernel waited for an `override` in 8 trials of 8 if one of its nodes was down, even gently, and another was lost before it returned. Every rolling restart opened that window.
+It also waited in 5 of 6 if a node restarted within three seconds of another's loss. The overrides lost nothing.
+
 **No rule ends every such wait.** Copy B's disk after its last word to any witness. Let A and B commit without C. Silence A, and reboot B on the copy. B, C and the witness see just what an honest reboot shows.
 So the evidence must join every commit, or the wait must stay.
 
@@ -103,7 +106,8 @@ The first two designs had 44,324 random runs between them. Single decisions then
 | `GateStorm` | 30,000 |
 | `Storm` | 3,000 |
 
-Those ran before leaders dropped the reserves of silent keepers.
+Those ran before leaders dropped the reserves of silent keepers. The final code then passed 100,000 more: 84,000, 15,000 and 1,000 of those kinds.
+It also passed 500,000 walks of the model, and 750 runs of `vatline sim`, of which 250 had `--spread` and 100 `--abandon`.
 
 Nine real nodes on four busy cores passed two runs of two minutes, with one second failure after another under load. None needed an override or lost anything, and each kernel had a leader within ten seconds of its node's start.
 
