@@ -14,6 +14,8 @@ final class Rounds extends SingleThreadIoEventLoop {
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
     private long napNanos;
+    private long polledNanos;
+    private boolean isNapping;
     private long idleNanos;
     private long dozeEndNanos = ticker().nanoTime();
 
@@ -41,10 +43,18 @@ final class Rounds extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         long nowNanos = ticker().nanoTime();
-        long nanos = Math.min(dozeEndNanos - nowNanos, napNanos);
-        if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
+        boolean isWhole = dev.vatline.base.Trial.values[5] > 0;
+        long nanos = Math.min(dozeEndNanos - nowNanos, napNanos - (isWhole ? nowNanos - polledNanos : 0));
+        if (nanos > 0 && Sockets.EPOLL && (isWhole || !hasTasks())) {
             urgent().await(nowNanos + nanos);
+            isNapping = isWhole && ticker().nanoTime() - nowNanos < nanos;
+            if (isNapping) {
+                idleNanos += ticker().nanoTime() - nowNanos;
+                return 0;
+            }
         }
+        isNapping = false;
+        polledNanos = ticker().nanoTime();
         int handled = super.runIo();
         idleNanos += ticker().nanoTime() - nowNanos;
         return handled;
@@ -86,7 +96,7 @@ final class Rounds extends SingleThreadIoEventLoop {
     /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
-        long nowNanos = ticker().nanoTime();
+        long nowNanos = isNapping ? polledNanos : ticker().nanoTime();
         for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
             timer.run();
         }
@@ -115,7 +125,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         return made;
     }
 
-    private void write() {
+    void write() {
         for (int left = writes.size(); left > 0; left--) {
             NettyLoop.runReporting(writes.remove());
         }
