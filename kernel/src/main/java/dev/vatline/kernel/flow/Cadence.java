@@ -79,7 +79,7 @@ final class Cadence {
         double turnsPerNano = turns / MEMORY_NANOS;
         double affordableNanos = affordableNanos(meanRoundTripNanos());
         double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
-        double stretchedNanos = Math.min((double) usualBusyNanos / dev.vatline.base.Trial.values[4], mostStretchedNanos());
+        double stretchedNanos = Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostStretchedNanos());
         return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) Math.max(nanos, stretchedNanos);
     }
 
@@ -90,7 +90,7 @@ final class Cadence {
 
     private double mostStretchedNanos() {
         double affordableNanos = Math.min(meanRoundTripNanos() / STRETCHED_PARTS, LONGEST_STRETCH_NANOS);
-        return dev.vatline.base.Trial.values[4] > 1 ? 0 : Math.min(affordableNanos, usualPackets * STRETCH_NANOS_PER_PACKET);
+        return Math.min(affordableNanos, usualPackets * STRETCH_NANOS_PER_PACKET);
     }
 
     private double meanRoundTripNanos() {

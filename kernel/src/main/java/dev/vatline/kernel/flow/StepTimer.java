@@ -14,7 +14,6 @@ public final class StepTimer {
     static final long LONGEST_NANOS = 200_000_000;
 
     private long endNanos;
-    private long behindSinceNanos;
     private long intakeSinceNanos;
     private long lastIntakeNanos;
     private boolean isBehind;
@@ -24,9 +23,7 @@ public final class StepTimer {
         long otherNanos = isBehind ? nowNanos - endNanos : 0;
         long intakeNanos = isBehind ? nowNanos - intakeSinceNanos : 0;
         long mostNanos = Math.clamp(TURNS_TO_INTAKE * lastIntakeNanos, LONG_NANOS, LONGEST_NANOS);
-        behindSinceNanos = isBehind ? behindSinceNanos : nowNanos;
-        boolean isBurst = nowNanos - behindSinceNanos < 1e6 * dev.vatline.base.Trial.values[0];
-        endNanos = nowNanos + Math.clamp(isBurst ? 0 : TURNS_TO_INTAKE * intakeNanos, Costs.QUANTUM_NANOS, mostNanos);
+        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * intakeNanos, Costs.QUANTUM_NANOS, mostNanos);
         lastIntakeNanos = intakeNanos;
         return otherNanos;
     }

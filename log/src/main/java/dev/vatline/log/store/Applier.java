@@ -64,7 +64,7 @@ public final class Applier {
             if (seenIndex >= dueIndex || store.isFull()) {
                 return false;
             }
-            if (bytes >= 1024 * dev.vatline.base.Trial.values[2]) {
+            if (bytes >= SLICE_BYTES) {
                 return true;
             }
             LogEntry entry = log.entry(++seenIndex);

@@ -398,7 +398,7 @@ public final class KernelDriver {
         unsealedBytes = 0;
 
         gathering.sealed(loop.steadyNanos(), loop.busyNanos(), recorder.unsealedWork(), outputs);
-        loop.doze(gathering.cadenceNanos(), (long) (1e6 * dev.vatline.base.Trial.values[3]));
+        loop.doze(gathering.cadenceNanos(), NAP_NANOS);
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {

@@ -97,7 +97,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private void runBlocking(Runnable work, Consumer<@Nullable RuntimeException> then) {
         try {
             work.run();
-            execute(() -> { then.accept(null); if (dev.vatline.base.Trial.values[1] > 0) { rounds.write(); } });
+            execute(() -> then.accept(null));
         } catch (RuntimeException failure) {
             execute(() -> then.accept(failure));
         }

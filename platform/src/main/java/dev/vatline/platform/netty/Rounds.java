@@ -14,8 +14,6 @@ final class Rounds extends SingleThreadIoEventLoop {
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
     private long napNanos;
-    private long polledNanos;
-    private boolean isNapping;
     private long idleNanos;
     private long dozeEndNanos = ticker().nanoTime();
 
@@ -43,18 +41,10 @@ final class Rounds extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         long nowNanos = ticker().nanoTime();
-        boolean isWhole = dev.vatline.base.Trial.values[5] > 0;
-        long nanos = Math.min(dozeEndNanos - nowNanos, napNanos - (isWhole ? nowNanos - polledNanos : 0));
-        if (nanos > 0 && Sockets.EPOLL && (isWhole || !hasTasks())) {
+        long nanos = Math.min(dozeEndNanos - nowNanos, napNanos);
+        if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
             urgent().await(nowNanos + nanos);
-            isNapping = isWhole && ticker().nanoTime() - nowNanos < nanos;
-            if (isNapping) {
-                idleNanos += ticker().nanoTime() - nowNanos;
-                return 0;
-            }
         }
-        isNapping = false;
-        polledNanos = ticker().nanoTime();
         int handled = super.runIo();
         idleNanos += ticker().nanoTime() - nowNanos;
         return handled;
@@ -96,7 +86,7 @@ final class Rounds extends SingleThreadIoEventLoop {
     /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
-        long nowNanos = isNapping ? polledNanos : ticker().nanoTime();
+        long nowNanos = ticker().nanoTime();
         for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
             timer.run();
         }
@@ -125,7 +115,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         return made;
     }
 
-    void write() {
+    private void write() {
         for (int left = writes.size(); left > 0; left--) {
             NettyLoop.runReporting(writes.remove());
         }

@@ -15,29 +15,15 @@ import io.netty.channel.unix.UnixChannel;
  * It needs epoll.
  */
 final class UrgentSockets {
-    private record Socket(FileDescriptor fd, Channel channel) implements EpollIoHandle {
+    private record Socket(FileDescriptor fd) implements EpollIoHandle {
         @Override
-        public void handle(IoRegistration registration, IoEvent event) {
-            if (dev.vatline.base.Trial.values[5] > 0 && channel.config().isAutoRead()) {
-                ((EpollIoHandle) channel.unsafe()).handle(registration, event);
-            }
-        }
+        public void handle(IoRegistration registration, IoEvent event) {}
 
         @Override
         public void close() {}
     }
 
     private record Wait(long deadlineNanos, Rounds loop) implements IoHandlerContext {
-        @Override
-        public boolean shouldReportActiveIoTime() {
-            return true;
-        }
-
-        @Override
-        public void reportActiveIoTime(long nanos) {
-            loop.reportActiveIoTime(nanos);
-        }
-
         @Override
         public boolean canBlock() {
             return !loop.hasTasks();
@@ -60,7 +46,7 @@ final class UrgentSockets {
     /** Returns what takes it out again. */
     Runnable add(Channel channel) {
         try {
-            IoRegistration registration = poller.register(new Socket(((UnixChannel) channel).fd(), channel));
+            IoRegistration registration = poller.register(new Socket(((UnixChannel) channel).fd()));
             registration.submit(EpollIoOps.EPOLLIN);
             return registration::cancel;
         } catch (Exception refused) {
