@@ -120,3 +120,30 @@ The host was often busy: \* marks the runs of the first command that it slowed, 
 | `--spread --shape near` | p99, ms | 119, 819, 114 | 927, 933, 992 |
 
 The runs with 15 and 30 nodes had `--node-option=-XX:ActiveProcessorCount=2`, and those with 15 had heaps of 3 GiB. They warmed up for 40 and 30 s, and the others for 20.
+
+## Thirty machines, and 516
+
+`bench chain --load peak --run`, with three replicas, on two-core virtual machines. The 30 ran 44927156, or 3210b2f5 where marked †. A bare durable relay's p99 there was 482 to 496 ms.
+**The figures for 515 and 516 machines are from an earlier build**, 6cce87ab, on another cluster. The [journal](scale.md#thirty-machines-again-after-packed-pages) has the profile.
+
+| Machines | Load | Shape | p50, ms | p99 | Aim | Cores a node |
+|---|---|---|---|---|---|---|
+| 30 | `--scale 1` † | `far` | 503 | **545** | 506 | 0.46 |
+| 30 | `--scale 10` | `far` | 541 | **694** | 506 | 0.57 |
+| 30 | The peak for five minutes, at **98 µs** a call | `far` | 851 | **2,304** | 570 | 0.83 |
+| 30 | `--scale 1`, `spread` with `run_ahead` | `far` | 572 | **705** | 506 | |
+| 30 | The same | `near` | 167 | **731** | 160 | |
+| 30 | `--scale 1`, `spread` | `far` | 513 | **583** | 506 | |
+| 516 | The peak | `far` | 518 | **687** | 506 | 0.49 |
+| 515 | The peak, with `balance = false` | `far` | 509 | **633** | 506 | 0.47 |
+| 515 | The same | `near` | 153 | **237** | 130 | 0.46 |
+
+A later call on a chain's result took 96 ms.
+
+| Fault under load | Machines | Result |
+|---|---|---|
+| A region is cut off for 30 s, at `--scale 10` † | 30 | Usual times within 13 s of the heal (aim 15) |
+| The same, at the peak | 516 | The median is usual after 16 s, and the last slow chain starts after **36 s** |
+| And the hot account's first machine is destroyed at the heal | 516 | The median after 11 s; some chains still slow after **26 s** |
+| `chaos` with `spread`: a region is cut off, loses power, is destroyed | 30 | The worst chain is 1.9, 2.6, 2.0 s over its floor, with no operator (aim 2.5 when destroyed) |
+| Then another node loses power and restarts | 30 | 8.4 s over its floor |

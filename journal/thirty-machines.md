@@ -102,3 +102,20 @@ A fixed 64 would leave large machines unused, with no remedy after the founding.
 The copies had a cause of their own. Added kernels' followers were dealt out by node and not by loop, so each node had eight on one loop and none on three. They are now dealt by loop.
 
 With two kernels a node, a region's ten machines were destroyed under that load. Their kernels had new leaders after 1.4 to 1.7 s. The worst chain was **2.56 s** late (aim 2.5), the median was then 830 to 960 ms, and every answer was right.
+
+## With all of that
+
+[The manual](../docs/performance.md#on-separate-machines) has the runs of e803c800, on two further clusters with their data on the machines' own disks. At half the peak on two cores, it had 646 and 778 with 0.61 cores a node, where 2836c65f had 823 and 1,893 with 0.79.
+The changes to the heap, the clocks and the balancer were not timed one by one. With default settings, eight-core machines took two kernels each and matched the trial above.
+
+**The whole peak still does not fit on two cores.** With e279d983, two machines that lost 8 and 13% of their time to other guests fell behind for good. The generator whose chains avoided their region had medians of 740 to 1,040 ms.
+One chain timed out, and the checksums balanced. With e803c800, five or more machines had no slack, more chains timed out, and the run was ended before its check.
+
+On those machines the one loop ran for 70% of the time and waited for a core for 25%, while a sixth to a fifth of the machine was idle. Of a node's samples, turns were 42%, seals 13, sockets and TLS 15, taking packets in 6 and followers 6.
+The benchmark's vats are tied to their kernels, so the balancer cannot take any off a slow machine. Two kernels on two cores, and the parallel collector, were not tried here.
+
+Also left open:
+
+- The heap's first growth still paused for up to 270 ms. In the first minute of the run at half the peak, three kernels changed leader and back, mostly because a node took its machine for a slow one. None did while chains were timed.
+- At `--scale 1` the `far` median is 16 ms worse than the third release's, which is the [estimated cost](ticks.md#what-a-batch-waits-for) of waiting for a batch. Two replicas were still copied for load there, and two copied back.
+- A million calls a second was not tried.
