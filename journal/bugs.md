@@ -176,6 +176,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An object took no call again, though nothing was parked](bug-stalled-call-never-woken.md)
 - [A call overtook a parked step on a promise that had broken for one holder](bug-a-call-overtook-a-step-on-a-broken-promise.md)
 - [A kernel moved onto an abandoned node, which then drained for ever](bug-a-kernel-moved-onto-an-abandoned-node.md)
+- [A call can overtake one that an abandoned kernel had relayed](bug-a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [An object's broken reference to itself mended without `renew`](bug-a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](bug-migration-reads-zero.md)
 - [An older key answered another request that had a completed stage or a set of alike items](bug-older-key-answers-another-request.md)

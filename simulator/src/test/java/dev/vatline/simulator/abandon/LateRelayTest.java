@@ -1,0 +1,58 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.abandon.Site.Book;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A call takes a detour through the south, which passes it on just as it is abandoned. */
+class LateRelayTest {
+    private final Site site = Site.large();
+    private final World world = site.world;
+
+    @Test
+    @ExpectedToFail("an entry retires as soon as the kernel that its calls went to is abandoned")
+    void aCallerThatLetsGoAndGetsTheObjectAgainDoesNotOvertakeIt() {
+        Book made = site.book("book", 3);
+        Book shelf = site.book("shelf", 1);
+        site.client.await(shelf.keep(made));
+        site.move("book", 6);
+        Client caller = site.clientOn(0);
+        Book sameShelf = caller.await(caller.lookup("shelf", Book.class));
+        Book book = caller.await(caller.lookup("book", Book.class));
+        caller.await(book.write("the caller finds it in the south"));
+        caller.await(book.write("and goes straight there"));
+        site.move("book", 1);
+        site.client.await(shelf.writeKept("the shelf finds it in the east"));
+        site.restart(0);
+        site.restart(6);
+        site.freeze("south", "west");
+        site.freeze("south", "east");
+        var _ = book.write("first");
+        caller.release(book);
+        world.run(Duration.ofSeconds(10));
+
+        // The west does not hear of this, so it still takes the call from the south.
+        site.freeze("east", "west");
+        var _ = world.operator("east").ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(6, 7, 8), "south")));
+        world.runUntil(() -> world.map().isAbandoned(6));
+        world.heal();
+        world.isolate("east");
+        world.run(Duration.ofSeconds(5));
+        Book again = caller.await(sameShelf.kept());
+        var _ = again.write("second");
+        world.run(Duration.ofSeconds(1));
+        world.heal();
+        world.run(Duration.ofSeconds(10));
+        site.repair();
+
+        assertThat(caller.await(again.write("third"))).endsWith("second", "third");
+    }
+}
