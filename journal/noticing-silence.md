@@ -34,6 +34,8 @@ The election now starts 20 ms after the connection closes, with no wait for a ti
 I expected real processes to follow, and they gained nothing. In one log, on a crowded machine, electing and opening the kernel took 130 ms, and few classes were loaded.
 The likely rest is code that runs for the first time, and a successor that reads every row anew, but that was not shown.
 With sixteen cores, and a later build run by itself (69314b82), a kill cost 190, 219 and 214.
+On four crowded cores at scale 0.2 it cost 683, against 124 for simulated ten-hop chains. So no timer is left to shorten, and the rest is probably processor time.
+Those cores could not time `zone`: its 18 nodes were 7 s late before the fault. No kernel stopped.
 
 ## Slowness
 

@@ -52,6 +52,9 @@ Four clusters ran side by side on 32 cores, and only the third pair had a quiet 
 Both followers were briefed on every batch, which made both sync at once. Now a follower is briefed only when it has a packet to release, or the batch has sent early.
 Packets between replicas fell from 172,000 to 144,000 in that load, against 115,000 with it off, and no time changed.
 
+2,900 new random runs under `spread` had no wrong answer. Two ended in a wait. One was a bug in permits, since fixed. In the other (`--abandon`, seed 8610110 at 5dc86ce4), two replicas of a moving kernel
+restarted within three seconds and waited for a lost node, as they must. The simulated operator overrides such a wait only after its `abandon`, which was refused. That is not mended.
+
 | Not built | Why |
 |---|---|
 | A packet waits only for the needs of the turn that made it | A batch is undone whole, with all that follow it. Undoing single turns would need the ordering protocol's tables to be split by vat. This is what `far` pays for. |
