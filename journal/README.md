@@ -50,7 +50,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Founding](founding.md) | Why only `vatline init` founds a cluster |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 | [Watching disks](watching-disks.md) | When a disk counts as nearly full, and where its replicas may go |
-| [Second failures](second-failures.md) | Permits, by which two intact replicas of three go on, and notes in memory, which were removed |
+| [Second failures](second-failures.md) | Permits and notes in memory: two ways for two intact replicas of three to go on, and why both were taken out |
 | [Any two syncs](any-two-syncs.md) | Why a slow disk delays nobody, and two ways in which that lost commits |
 | [Warming up](warming-up.md) | Why a node's return cost more than its death, and how it stops |
 | [Noticing silence](noticing-silence.md) | Replacing a silent or stalling leader, and how its clients follow |

@@ -1,6 +1,6 @@
 # Two intact replicas of three can need an override
 
-**Partly fixed** by [permits](second-failures.md). It stays open for a restart in the first seconds, and for the map's own nodes. `SecondFailureTest` has each such case, expected to fail, and shows that an override mends it without loss.
+**Open.** `SecondFailureTest` has each case, expected to fail, and shows that an override mends it without loss.
 
 **How it shows.** One node is down or cut off for three seconds, or [paused for 15](bug-pause-cost-a-vote.md), and loses its vote. Another is lost before it has the vote back. The two that are up have every commit, and wait. The first release went on.
 
@@ -13,7 +13,7 @@ A's disk, B's disk and B's memory are the same in both, and C says nothing. Goin
 The keepers could be a witness, but in a cluster of three nodes they are these same machines, in the same state.
 
 So the argument holds only where the keepers fail with the kernel's nodes. Elsewhere a rule does exist: A goes on with C only once the keepers have committed that, and a replica that restarts without C asks them.
-That rule is the [permit](second-failures.md). It cannot help three nodes or the map, and it makes a restart beside a dead node wait for the keepers.
+That rule is the [permit](second-failures.md). It was built and taken out, since a frozen process could use it beside its successor.
 
 | Other evidence | Why it does not help |
 |---|---|

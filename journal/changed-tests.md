@@ -580,8 +580,8 @@ These tests hold a packet up by cutting only some routes, which a [diversion](di
 
 The tests that rebooted a machine in place of a restart, while [notes in memory](second-failures.md) existed, restart again. Those of the notes went with them.
 `MembersTest.aReplicaCanCrashWhileItTakesInALongBacklog` took the role `CATCHING_UP` as the sign that the gate had opened, and now looks at the log. Its 12,000 equal writes had also become one batch, so they now differ.
-Two thirds of `GateStorm`'s seeds, and of `Storm`'s, keep a reserve.
-`Storm` demanded that a node can restart six seconds after another's death, though its network repeats packets for two. No replica can tell those from life, so seed 500827 waited at 4f34d690. The six seconds now start at the dead member's last packet, with which that seed passes there. `GateShortcutsTest` has the case.
+The tests of [permits](second-failures.md#why-permits-were-removed) went with them, and `SecondFailureTest` is as it was at 4f34d690.
+`Storm` demanded that a node can restart six seconds after another's death, though its network repeats packets for two. No replica can tell those from life, so seed 500827 waited at 4f34d690. The six seconds now start at the dead member's last packet, with which that seed passes there.
 
 ## A busy vat's neighbours
 

@@ -1,5 +1,7 @@
 # Two intact replicas of three go on
 
+**Neither design below is in the product.** [Notes](#why-notes-were-removed) lost commits, and so did [permits](#why-permits-were-removed). The code, model and tests of permits are in 80099e70.
+
 **The problem.** On 36 real nodes, a kernel waited for an `override` in 8 trials of 8 if one of its nodes was down, even gently, and another was lost before it returned. Every rolling restart opened that window.
 It also waited in 5 of 6 if a node restarted within three seconds of another's loss. The overrides lost nothing.
 
@@ -111,7 +113,7 @@ It also passed 500,000 walks of the model, and 750 runs of `vatline sim`, of whi
 
 Nine real nodes on four busy cores passed two runs of two minutes, with one second failure after another under load. None needed an override or lost anything, and each kernel had a leader within ten seconds of its node's start.
 
-## What still waits
+## What still waited
 
 | Case | Why |
 |---|---|
@@ -119,3 +121,23 @@ Nine real nodes on four busy cores passed two runs of two minutes, with one seco
 | An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
 | A voter restarts, and one is lost, before the reserve has its vote back | The restart cancels the reserve, or the last disk could be old. |
 | A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |
+
+## Why permits were removed
+
+A reader who had not written them made two leaders serve one kernel, with no old disk and no override. A and B vote, and C is the reserve.
+
+1. A freezes, and another process starts under its name, on a copy of its disk.
+2. The successor hears B and C, so its gate needs no cancellation. It confirms calls with B.
+3. C restarts before it has been fed, and so forgets the successor.
+4. A wakes. C hears only A and the keepers, passes its gate on A's permit, and elects A.
+
+Nodes remember displaced processes only in memory, and a node that restarts learns of them from the voters that its gate must hear. The permit let C skip B, which was the one that knew.
+
+| Cure | Verdict |
+|---|---|
+| A voter's gate always waits for the keepers' decision | It would cover a successor that is cut off from the keepers. It would not if A already had the permit, and the keepers have restarted. |
+| A reserve that restarts hears both voters | That gives up the main case: a node that returns from an upgrade after another's loss. |
+| The successor has the keepers revoke the permit, and only then asks the reserve | Untried. Decisions could change, so answers would need a nonce and a fresh majority again. |
+| **No permits** | Chosen. Waiting for an operator loses nothing. |
+
+`FrozenVoterTest` has both histories. The storms of the log never ran two processes of one node at once, and the one test of that kept the reserve down, so the successor had to cancel it.

@@ -75,7 +75,7 @@ final class Lender {
     /** What follows a lone voter's commits may be an old copy's work, which only looks newer. */
     private boolean mayBorrow(int member, Answer answer) {
         return !answer.isImpaired()
-                && answer.settled().voters().size() > 1
+                && answer.settledVoters().size() > 1
                 && !answer.last().equals(declined.get(member));
     }
 

@@ -24,7 +24,6 @@ import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
-import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
 import dev.vatline.log.rejoin.RollCall;
@@ -64,7 +63,6 @@ final class Member {
     private final Applier applier;
     private final Scrub scrub;
     private final RollCall rollCall;
-
     private final RejoinRules rules;
     private final Raft raft;
     private final LeaderWatch watch;
@@ -80,7 +78,6 @@ final class Member {
     private long answers;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
-
     private boolean isApplyScheduled;
 
     /**
@@ -113,7 +110,6 @@ final class Member {
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);
         rollCall = new RollCall(context.self(), context.wishes(), floor);
-
         rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
         raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
         watch = new LeaderWatch(scope, context.peers(), this::abandonLeader);
@@ -190,7 +186,6 @@ final class Member {
         }
         if (leader() == Replica.NOBODY) {
             rollCall.tick(this::newGate);
-            rollCall.wantedPermit(log.members()).ifPresent(context.listener()::askKeepers);
         } else if (term == null) {
             watch.tick(leader());
         }
@@ -254,23 +249,18 @@ final class Member {
         if (!absentFounders().isEmpty()) {
             String problem = "the group is new, and its first election waits for members " + absentFounders()
                     + ". Overriding the gate starts it without them.";
-            return ReplicaStatus.waiting(problem, Doubt.TOO_FEW_VOTERS, absentFounders(), 0);
+            return ReplicaStatus.waiting(problem, absentFounders(), 0);
         }
         List<Integer> absent = rollCall.absent(log.members());
         if (floor.isOverridden() && rollCall.canGoOnAlone(absent, log.members())) {
-            String problem = "members " + absent + (log.members().reserve() == null ? "" : " and its reserve")
-                    + " are most of its voters, so an override cannot go on without them."
+            String problem = "members " + absent + " are most of its voters, so an override cannot go on without them."
                     + " Start one of them again, even with an empty disk.";
-            return ReplicaStatus.waiting(problem, Doubt.TOO_FEW_VOTERS, List.of(), raft.term());
+            return ReplicaStatus.waiting(problem, List.of(), raft.term());
         }
         if (!absent.isEmpty() && rollCall.needsOverride(log.members()) && !floor.isOverridden()) {
             String problem = "an election needs members " + absent
                     + ". Overriding the gate goes on without them, and loses nothing if this disk is current.";
-            return ReplicaStatus.waiting(
-                    problem,
-                    rollCall.awaitsPermit(log.members()) ? Doubt.NO_PERMIT : Doubt.TOO_FEW_VOTERS,
-                    absent,
-                    raft.term());
+            return ReplicaStatus.waiting(problem, absent, raft.term());
         }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
@@ -282,7 +272,6 @@ final class Member {
         return new ReplicaStatus(
                 term != null && term.isLeading() ? ReplicaStatus.Role.LEADER : follower,
                 problem(),
-                Doubt.NONE,
                 List.of(),
                 raft.term(),
                 raft.leader(),
@@ -309,7 +298,7 @@ final class Member {
     void override() {
         floor.override();
         rollCall.restart();
-        skipTerms(context.wishes().pastTerm());
+        skipTerms(0);
     }
 
     void skipTerms(int after) {
@@ -485,7 +474,7 @@ final class Member {
                 pledge().isImpaired(),
                 false,
                 log.membersAt(lastIndex),
-                log.membersAt(writer.commitIndex()),
+                log.membersAt(writer.commitIndex()).voters(),
                 context.wishes().mapVersion());
     }
 

@@ -38,7 +38,6 @@ final class OpenReplica implements Replica {
     private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int LONE_TICKS = 10;
-    private static final int ASKING_TICKS = 3;
 
     /** What a member had when it ended. If the disk still has as much, there is no need for the gate. */
     private record Memory(Pledge pledge, LogPosition synced) {}
@@ -56,7 +55,6 @@ final class OpenReplica implements Replica {
     private Phase phase = new Busy(Role.OPENING, "");
 
     private String lastProblem = "";
-    private long ticks;
     private @Nullable Memory memory;
 
     /** What a whole member had when it met damage, until it is a member again. */
@@ -184,10 +182,7 @@ final class OpenReplica implements Replica {
             floor.override();
             floor.settleFor(waiting.gate());
             waiting.recovery().keepDamage();
-            pass(
-                    waiting,
-                    waiting.pledge()
-                            .afterOverride(context.self(), context.wishes().pastTerm()));
+            pass(waiting, waiting.pledge().afterOverride(context.self()));
             return true;
         }
         if (phase instanceof Serving(Member member) && member.mayBeOverridden()) {
@@ -293,7 +288,6 @@ final class OpenReplica implements Replica {
 
     private void pass(Waiting waiting) {
         floor.raiseTo(waiting.gate());
-        waiting.gate().reserveToCancel().ifPresent(context.wishes()::cancel);
         pass(waiting, waiting.pledge());
     }
 
@@ -389,7 +383,6 @@ final class OpenReplica implements Replica {
             member.tick();
         } else if (phase instanceof Waiting waiting) {
             waiting.gate().ask(context.wishes());
-            waiting.gate().reserveToCancel().ifPresent(context.wishes()::cancel);
             if (waiting.gate().isOpen()) {
                 pass(waiting);
             } else if (!waiting.loans().isEmpty()) {
@@ -397,9 +390,6 @@ final class OpenReplica implements Replica {
             } else {
                 waiting.lender().tick();
             }
-        }
-        if (ticks++ % ASKING_TICKS == 0) {
-            context.wishes().cancellation().ifPresent(context.listener()::askKeepers);
         }
         scheduleTick();
     }

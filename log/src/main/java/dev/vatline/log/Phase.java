@@ -45,7 +45,6 @@ sealed interface Phase {
                     : gate.problem();
             return ReplicaStatus.waiting(
                     damage + problem,
-                    gate.doubt(),
                     gate.awaited(),
                     recovery.files().log().last().term());
         }

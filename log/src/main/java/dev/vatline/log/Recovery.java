@@ -156,7 +156,7 @@ final class Recovery {
                 isDamaged || files.pledge().isImpaired(),
                 isDamaged && !files.hasNoTerm(),
                 log.members(),
-                log.membersAt(files.commitIndex()),
+                log.membersAt(files.commitIndex()).voters(),
                 mapVersion);
     }
 

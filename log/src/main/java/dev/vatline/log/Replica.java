@@ -5,7 +5,6 @@ import dev.vatline.base.Rows;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
@@ -56,9 +55,6 @@ public interface Replica {
 
     /** Is called on the loop, and never from within a call to {@link Leadership} or its rows. */
     interface Listener {
-        /** Asks the keepers to decide on a reserve. Their decision comes through {@link DesiredMembers#setPermit}. */
-        default void askKeepers(Permit wanted) {}
-
         void lead(Leadership leadership);
 
         /** The last {@link Leadership} has ended, and its rows must not be used again. */

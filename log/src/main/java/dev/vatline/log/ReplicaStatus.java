@@ -1,6 +1,5 @@
 package dev.vatline.log;
 
-import dev.vatline.log.rejoin.Doubt;
 import java.util.List;
 
 /**
@@ -18,7 +17,6 @@ import java.util.List;
 public record ReplicaStatus(
         Role role,
         String problem,
-        Doubt doubt,
         List<Integer> awaited,
         int term,
         int leader,
@@ -34,17 +32,17 @@ public record ReplicaStatus(
 
     /** The status of a replica that is taking no part. */
     static ReplicaStatus absent(Role role, String problem) {
-        return absent(role, problem, Doubt.NONE, List.of(), 0);
+        return absent(role, problem, List.of(), 0);
     }
 
     /** The term is zero if the replica has no data. */
-    static ReplicaStatus waiting(String problem, Doubt doubt, List<Integer> awaited, int term) {
-        return absent(Role.WAITING, problem, doubt, awaited, term);
+    static ReplicaStatus waiting(String problem, List<Integer> awaited, int term) {
+        return absent(Role.WAITING, problem, awaited, term);
     }
 
-    private static ReplicaStatus absent(Role role, String problem, Doubt doubt, List<Integer> awaited, int term) {
+    private static ReplicaStatus absent(Role role, String problem, List<Integer> awaited, int term) {
         return new ReplicaStatus(
-                role, problem, doubt, awaited, term, Replica.NOBODY, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0);
+                role, problem, awaited, term, Replica.NOBODY, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0);
     }
 
     public enum Role {

@@ -25,7 +25,7 @@ final class Steering {
     /** A member that has been silent for this long is absent. */
     private static final int ABSENCE_TICKS = 30;
 
-    /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss may need an operator. */
+    /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss needs an operator. */
     private static final int PAUSE_TICKS = 150;
 
     /** Before a voter is absent, the others are given something to sync. */
@@ -100,14 +100,7 @@ final class Steering {
         if (desired.isRetiring() || isDiskStalled()) {
             handOver(possibleLeaders().min(FITTEST_FIRST));
         } else if (absentee.isPresent()) {
-            int member = absentee.get().member();
-            long register = desired.register();
-            change(
-                    desired.mayKeepReserve() && register != 0
-                            ? () -> leader.demote(member, register)
-                            : () -> leader.remove(member));
-        } else if (hasSpentReserve(members)) {
-            change(leader::dropReserve);
+            change(() -> leader.remove(absentee.get().member()));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
             boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
@@ -177,13 +170,6 @@ final class Steering {
                 .filter(follower -> isMajorityWithout(follower, members, Steering::isKeepingUp))
                 .filter(follower -> keepsTwoRegions(follower, members))
                 .findFirst();
-    }
-
-    /** Such a reserve is of no more use, and a restart might have to wait for it. */
-    private boolean hasSpentReserve(Members members) {
-        return members.reserve() != null
-                && (desired.isSpent(members.reserve()) || !desired.mayKeepReserve())
-                && followers(members.voters()).allMatch(Steering::isKeepingUp);
     }
 
     private boolean isAbsent(FollowerProgress follower, Members members) {

@@ -100,7 +100,8 @@ record AdminHandler(
                         "it has settled or moved on since it was looked at",
                         reply);
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
-            case AdminRequest.OverrideGate order -> overrideGate(order, who, reply);
+            case AdminRequest.OverrideGate(int group, List<Integer> present) ->
+                overrideGate(group, present, who, reply);
             case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, who, reply);
         }
     }
@@ -177,8 +178,7 @@ record AdminHandler(
         reply.accept(host == null ? NOT_HERE : new AdminReply.Done());
     }
 
-    private void overrideGate(AdminRequest.OverrideGate order, String who, Consumer<AdminReply> reply) {
-        int group = order.group();
+    private void overrideGate(int group, List<Integer> present, String who, Consumer<AdminReply> reply) {
         NodeLoop shard = shards.of(group);
         long nowMillis = shards.first().loop.wallMillis();
         overrides.around(
@@ -186,7 +186,7 @@ record AdminHandler(
                         nowMillis, who, "override", Charter.show(group), "on " + self.name(), AuditEntry.STARTED),
                 then -> shard.loop.execute(() -> {
                     ReplicaHost host = shard.replicas.get(group);
-                    then.accept(host != null && host.overrideGate(order.present(), order.pastTerm()));
+                    then.accept(host != null && host.overrideGate(present));
                 }),
                 isDone -> reply.accept(
                         isDone

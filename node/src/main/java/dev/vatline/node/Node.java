@@ -6,7 +6,6 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.raft.Fitness;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
@@ -228,7 +227,7 @@ public final class Node implements Acceptor {
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
                 (shard, done) ->
-                        done.accept(shard.report(time, machine.usage().get(), hasPast(), pasts.mapTerm(), load.disk())),
+                        done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 
@@ -455,16 +454,8 @@ public final class Node implements Acceptor {
         }
 
         @Override
-        public MapLeader startMap(Leadership leadership, int term) {
-            return new MapLeader(
-                    leadership,
-                    term,
-                    new SplittableRandom(machine.seed() + firstLoop.steadyNanos()),
-                    firstLoop,
-                    self,
-                    tuning.checkInMillis(),
-                    tuning.deadAfterMillis(),
-                    map);
+        public MapLeader startMap(Leadership leadership) {
+            return new MapLeader(leadership, firstLoop, self, tuning.checkInMillis(), tuning.deadAfterMillis(), map);
         }
 
         @Override
@@ -475,11 +466,6 @@ public final class Node implements Acceptor {
         @Override
         public void settled(Seat seat, long charterVersion) {
             firstLoop.execute(() -> map.settled(seat, charterVersion));
-        }
-
-        @Override
-        public void askPermit(int kernel, Permit wanted) {
-            firstLoop.execute(() -> map.askPermit(kernel, wanted));
         }
 
         @Override

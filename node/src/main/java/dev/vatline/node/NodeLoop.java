@@ -182,7 +182,7 @@ final class NodeLoop implements PeerRouter.Listener {
         }
     }
 
-    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, int mapTerm, DiskReport disk) {
+    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, DiskReport disk) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
@@ -197,7 +197,6 @@ final class NodeLoop implements PeerRouter.Listener {
                 self.id(),
                 self.savedVersion(),
                 hasPast,
-                mapTerm,
                 clients.attached(),
                 peers.channels().connections(),
                 peers.channels().packetsSent(),

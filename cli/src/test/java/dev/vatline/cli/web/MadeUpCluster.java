@@ -6,7 +6,6 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.Workload;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
@@ -93,7 +92,6 @@ final class MadeUpCluster {
                 id,
                 1,
                 true,
-                0,
                 3,
                 40,
                 900 * seconds,
@@ -150,7 +148,6 @@ final class MadeUpCluster {
                 false,
                 1,
                 "",
-                Doubt.NONE,
                 List.of(),
                 List.of(),
                 1,

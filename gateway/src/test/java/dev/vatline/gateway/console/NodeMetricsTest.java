@@ -91,7 +91,6 @@ class NodeMetricsTest {
                         0,
                         0,
                         0,
-                        0,
                         List.of(),
                         backlogs,
                         List.of(),

@@ -3,7 +3,7 @@ package dev.vatline.log.raft;
 import dev.vatline.log.raft.Message.Election;
 import java.util.List;
 
-/** What the owner of a replica adds to Raft's rules for elections. All but the last two can only withhold a vote. */
+/** What the owner of a replica adds to Raft's rules for elections. All but {@link #survivors} can only withhold a vote. */
 public interface ElectionRules {
     /** Is told of every election message, before Raft acts on it. */
     void heard(int member, Election message);
@@ -15,11 +15,6 @@ public interface ElectionRules {
 
     /** Whether a majority is enough to win a poll, or a vote. */
     boolean mayWin(boolean isPoll);
-
-    /** Whether this replica has the {@link Permit} for its log's reserve. */
-    default boolean mayCallReserve() {
-        return false;
-    }
 
     /**
      * Those whose votes, all together, will do in place of a majority. This replica is one of them, and if they elect it they

@@ -45,8 +45,8 @@ public final class LeaderState {
     private int lastEpoch;
     private boolean hasEnded;
 
-    /** @param newVoters none, unless this replica was elected without a majority of the present ones */
-    LeaderState(int self, Persistence disk, Peers peers, long commitIndex, List<Integer> newVoters) {
+    /** @param survivors those who elected this replica in place of a majority, or none */
+    LeaderState(int self, Persistence disk, Peers peers, long commitIndex, List<Integer> survivors) {
         this.self = self;
         this.term = disk.pledge().term();
         this.disk = disk;
@@ -55,8 +55,8 @@ public final class LeaderState {
         this.commitIndex = commitIndex;
         this.firstIndex = log.lastIndex() + 1;
         append(LogEntry.Kind.TERM, new byte[0]);
-        if (!newVoters.isEmpty()) {
-            append(new Members(firstIndex + 1, newVoters, List.of()));
+        if (!survivors.isEmpty()) {
+            append(new Members(firstIndex + 1, survivors, List.of()));
         }
         refreshFollowers();
     }
@@ -125,24 +125,6 @@ public final class LeaderState {
     public void remove(int member) {
         require(member != self && log.members().all().contains(member), "only another member can be removed");
         changeOrSeparate(member, log.members().without(log.lastIndex() + 1, member));
-    }
-
-    /** As {@link #remove}, but one of three voters, with no learners beside them, becomes the reserve. */
-    public void demote(int member, long register) {
-        Members members = log.members();
-        if (member != self
-                && members.voters().contains(member)
-                && members.voters().size() == 3
-                && members.learners().isEmpty()
-                && !members.isReplacing()) {
-            change(members.withReserve(new Reserve(member, new LogPosition(log.lastIndex() + 1, term), register)));
-        } else {
-            remove(member);
-        }
-    }
-
-    public void dropReserve() {
-        change(log.members().withoutReserve(log.lastIndex() + 1));
     }
 
     /** Asks a voter to stand now, which it does if it has the whole log. This promises nothing, so it needs no sync. */

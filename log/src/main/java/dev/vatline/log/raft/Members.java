@@ -7,25 +7,14 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A group's members, and the index of the entry that made them so. The founders' index is zero.
  *
  * @param replaced the voter whose place the last voter is taking, or {@link Raft#NOBODY}. Those two share one vote, which
  *     needs both. So a majority is one of the old voters and also of the new, and the others can do without the two.
- * @param reserve only beside two voters, and no other learner
  */
-public record Members(
-        long index,
-        List<Integer> voters,
-        List<Integer> learners,
-        int replaced,
-        @Nullable Reserve reserve) {
-    public Members(long index, List<Integer> voters, List<Integer> learners, int replaced) {
-        this(index, voters, learners, replaced, null);
-    }
-
+public record Members(long index, List<Integer> voters, List<Integer> learners, int replaced) {
     public Members(long index, List<Integer> voters, List<Integer> learners) {
         this(index, voters, learners, Raft.NOBODY);
     }
@@ -41,39 +30,21 @@ public record Members(
         if (voters.isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }
-        int count = others.size();
-        if (count >= 2 && others.get(count - 2).equals(others.getLast())) {
-            Reserve reserve = Reserve.decode(in);
-            return new Members(index, voters, List.copyOf(others.subList(0, count - 2)), Raft.NOBODY, reserve);
-        }
         int replaced = others.stream().filter(voters::contains).findFirst().orElse(Raft.NOBODY);
         return new Members(index, voters, except(others, replaced), replaced);
     }
 
-    /** A voter that is being replaced is listed again, after the learners. A reserve is listed there twice, and follows in full. */
+    /** A voter that is being replaced is listed again, after the learners. */
     public Encoder encode(Encoder out) {
-        List<Integer> others = isReplacing() ? plus(learners, replaced) : learners;
-        out.number(index)
+        return out.number(index)
                 .list(voters, (member, to) -> to.number(member))
-                .list(
-                        reserve == null ? others : plus(plus(others, reserve.member()), reserve.member()),
-                        (member, to) -> to.number(member));
-        return reserve == null ? out : reserve.encode(out);
+                .list(isReplacing() ? plus(learners, replaced) : learners, (member, to) -> to.number(member));
     }
 
     public List<Integer> all() {
         return learners.isEmpty()
                 ? voters
                 : Stream.concat(voters.stream(), learners.stream()).toList();
-    }
-
-    public boolean isReserve(int member) {
-        return reserve != null && reserve.member() == member;
-    }
-
-    /** These members, if any reserve had its vote back. */
-    public Members withReserveVoting() {
-        return reserve == null ? this : withVoter(index, reserve.member(), Raft.NOBODY);
     }
 
     public boolean isReplacing() {
@@ -113,16 +84,8 @@ public record Members(
                 voters.contains(member) ? Raft.NOBODY : replaced);
     }
 
-    Members withReserve(Reserve next) {
-        return new Members(next.since().index(), except(voters, next.member()), List.of(), Raft.NOBODY, next);
-    }
-
-    Members withoutReserve(long newIndex) {
-        return new Members(newIndex, voters, learners, replaced);
-    }
-
     Members withLearner(long newIndex, int member) {
-        return new Members(newIndex, voters, plus(learners, member), replaced, isReserve(member) ? reserve : null);
+        return new Members(newIndex, voters, plus(learners, member), replaced);
     }
 
     /** @param inPlaceOf a voter, or {@link Raft#NOBODY} */

@@ -69,7 +69,7 @@ public sealed interface Message {
      * @param isLeader whether it has won its term, and has not heard that it has ended
      * @param isDamaged whether it found damage, as opposed to an empty disk
      * @param members the latest in its log
-     * @param settled the latest that it knows to be committed
+     * @param settledVoters the latest that it knows to be committed
      * @param mapVersion the version of the cluster's map that its node has
      */
     record Answer(
@@ -82,7 +82,7 @@ public sealed interface Message {
             boolean isImpaired,
             boolean isDamaged,
             Members members,
-            Members settled,
+            List<Integer> settledVoters,
             long mapVersion)
             implements Message {
         /**
@@ -108,7 +108,7 @@ public sealed interface Message {
                     isImpaired,
                     isDamaged,
                     members,
-                    settled,
+                    settledVoters,
                     currentMapVersion);
         }
     }

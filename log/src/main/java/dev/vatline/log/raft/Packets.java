@@ -148,8 +148,10 @@ public final class Packets {
                 .flag(answer.isLeader())
                 .flag(answer.isImpaired())
                 .flag(answer.isDamaged());
-        answer.members().encode(out);
-        return answer.settled().encode(out).number(answer.mapVersion());
+        return answer.members()
+                .encode(out)
+                .list(answer.settledVoters(), (member, to) -> to.number(member))
+                .number(answer.mapVersion());
     }
 
     private static Answer decodeAnswer(Decoder in) {
@@ -163,7 +165,7 @@ public final class Packets {
                 in.flag(),
                 in.flag(),
                 Members.decode(in),
-                Members.decode(in),
+                in.list(Decoder::count),
                 in.number());
     }
 

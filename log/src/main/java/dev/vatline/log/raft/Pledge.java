@@ -27,9 +27,8 @@ public record Pledge(int term, int vote, boolean isImpaired) {
      * Skips the terms that absent members may have led unheard. If one of them returned, its entries could not be told from
      * others of the same term and index. Term zero stays, since it shows that a group is new.
      */
-    public Pledge afterOverride(int member, int pastTerm) {
-        int next = termAfterOverride(Math.max(term, pastTerm), member);
-        return next == 0 ? this : new Pledge(next, -1, isImpaired);
+    public Pledge afterOverride(int member) {
+        return term == 0 ? this : new Pledge(termAfterOverride(term, member), -1, isImpaired);
     }
 
     /** Each member skips to a term of its own, in case it is only cut off from another that is overridden too. */

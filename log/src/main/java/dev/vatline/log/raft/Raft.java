@@ -275,7 +275,7 @@ public final class Raft {
     private void canvass(Round round, int term) {
         campaign = new Campaign(round, new ArrayList<>(List.of(self)));
         Canvass canvass = new Canvass(term, round, log.last());
-        Stream.concat(electors().voters().stream(), rules.survivors().stream())
+        Stream.concat(log.members().voters().stream(), rules.survivors().stream())
                 .distinct()
                 .filter(member -> member != self)
                 .forEach(member -> sendAfterSync(member, canvass));
@@ -334,12 +334,8 @@ public final class Raft {
         tally(campaign);
     }
 
-    private Members electors() {
-        return rules.mayCallReserve() ? log.members().withReserveVoting() : log.members();
-    }
-
     private void tally(Campaign current) {
-        Members members = electors();
+        Members members = log.members();
         boolean hasMajority = members.voters().contains(self) && members.isMajority(current.supporters::contains);
         List<Integer> survivors = hasMajority ? List.of() : rules.survivors();
         boolean hasWon = hasMajority || (!survivors.isEmpty() && current.supporters.containsAll(survivors));
@@ -351,8 +347,7 @@ public final class Raft {
         } else {
             campaign = null;
             leader = self;
-            boolean needsReserve = hasMajority && !log.members().isMajority(current.supporters::contains);
-            leading = new LeaderState(self, disk, peers, commitIndex, needsReserve ? members.voters() : survivors);
+            leading = new LeaderState(self, disk, peers, commitIndex, survivors);
         }
     }
 

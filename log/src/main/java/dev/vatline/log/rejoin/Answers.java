@@ -3,8 +3,6 @@ package dev.vatline.log.rejoin;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.Answer;
-import dev.vatline.log.raft.Permit;
-import dev.vatline.log.raft.Reserve;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,9 +22,6 @@ final class Answers {
 
     private final NavigableMap<Integer, Answer> byMember = new TreeMap<>();
 
-    /** The keepers' latest decision on a reserve, if the asker has heard one. */
-    private @Nullable Permit permit;
-
     Answers(int self, Answer own, @Nullable LogPosition held) {
         this.self = self;
         this.held = held;
@@ -42,17 +37,6 @@ final class Answers {
     @Nullable
     Answer of(int member) {
         return byMember.get(member);
-    }
-
-    void setPermit(@Nullable Permit latest) {
-        permit = latest;
-    }
-
-    /** The best log's reserve, or the one before its last change, unless the keepers' decision on it is known. */
-    Optional<Reserve> undecidedReserve() {
-        return Optional.ofNullable(best().members().reserve())
-                .or(() -> Optional.ofNullable(best().settled().reserve()))
-                .filter(reserve -> permit == null || !permit.reserve().equals(reserve));
     }
 
     boolean has(int member) {
@@ -90,43 +74,7 @@ final class Answers {
     /** The voters that the best log had before its last change, unless that change is known to have committed. */
     List<Integer> formerVoters() {
         Answer best = best();
-        return committed().index() < best.members().index()
-                ? withReserve(best.settled().voters(), best.settled())
-                : List.of();
-    }
-
-    /** Adds the reserve of some members, unless the keepers have cancelled it. */
-    List<Integer> withReserve(List<Integer> some, Members members) {
-        Reserve reserve = members.reserve();
-        return reserve == null || reserve.cancellation().equals(permit)
-                ? some
-                : Stream.concat(some.stream(), Stream.of(reserve.member()))
-                        .distinct()
-                        .toList();
-    }
-
-    /**
-     * Whether the asker is the reserve, and the voter that has the permit speaks for the other too. That other can commit
-     * nothing without it. With no learner, it can give nobody a vote either.
-     */
-    boolean showIdleReserve() {
-        Members members = best().members();
-        Reserve reserve = members.reserve();
-
-        if (reserve == null
-                || reserve.member() != self
-                || !members.learners().isEmpty()
-                || all().anyMatch(Answer::isImpaired)) {
-            return false;
-        }
-        return members.voters().stream().anyMatch(voter -> {
-            Answer answer = of(voter);
-            return answer != null
-                    && !answer.isAtGate()
-                    && answer.members().equals(members)
-                    && answer.settled().equals(members)
-                    && reserve.permitFor(voter).equals(permit);
-        });
+        return committed().index() < best.members().index() ? best.settledVoters() : List.of();
     }
 
     /**
@@ -135,11 +83,10 @@ final class Answers {
      */
     Optional<Answer> leader() {
         return all().filter(Answer::isLeader)
-                .filter(leader -> !couldDecideAlone(
-                        leader.members(), withReserve(leader.settled().voters(), leader.settled()), member -> {
-                            Answer answer = of(member);
-                            return answer == null || answer.isAtGate() || answer.term() > leader.term();
-                        }))
+                .filter(leader -> !couldDecideAlone(leader.members(), leader.settledVoters(), member -> {
+                    Answer answer = of(member);
+                    return answer == null || answer.isAtGate() || answer.term() > leader.term();
+                }))
                 .findFirst();
     }
 
@@ -181,12 +128,11 @@ final class Answers {
 
     /**
      * Whether some members could have made a majority that the others know nothing of: under these members, the former
-     * voters, or a change that only they saw. With two voters, one may have gone on with a learner or the reserve.
+     * voters, or a change that only they saw. With two voters, one may have promoted a learner and gone on with it.
      */
-    private boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
+    private static boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
         int voters = members.voters().size();
-        return count(voters == 2 ? withReserve(members.all(), members) : members.voters(), some)
-                        >= fewestToDecide(voters)
+        return count(voters == 2 ? members.all() : members.voters(), some) >= fewestToDecide(voters)
                 || (formerVoters.size() > 1 && count(formerVoters, some) >= fewestToDecide(formerVoters.size()));
     }
 

@@ -2,13 +2,9 @@ package dev.vatline.log.rejoin;
 
 import dev.vatline.log.Replica;
 import dev.vatline.log.raft.Fitness;
-import dev.vatline.log.raft.Permit;
-import dev.vatline.log.raft.Reserve;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
 public final class DesiredMembers {
@@ -24,11 +20,6 @@ public final class DesiredMembers {
     private boolean hasBegun;
     private boolean majorityMayFound;
     private boolean mayCommitInOneRegion;
-    private boolean mayKeepReserve;
-    private long register;
-    private @Nullable Permit permit;
-    private @Nullable Reserve unwanted;
-    private int pastTerm;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -151,68 +142,6 @@ public final class DesiredMembers {
      */
     public void setMajorityMayFound(boolean may) {
         majorityMayFound = may;
-    }
-
-    public boolean mayKeepReserve() {
-        return mayKeepReserve;
-    }
-
-    /** States whether an absent voter should be the {@link Reserve}. That is of use only while the keepers could give a permit. */
-    public void setMayKeepReserve(boolean may) {
-        mayKeepReserve = may;
-    }
-
-    public long register() {
-        return register;
-    }
-
-    /** Names the keepers' list of permits. Zero means that it is not known yet. */
-    public void setRegister(long id) {
-        register = id;
-    }
-
-    /** Gives the keepers' latest decision on a reserve of this group. */
-    public void setPermit(@Nullable Permit latest) {
-        permit = latest;
-    }
-
-    @Nullable
-    Permit permit() {
-        return permit;
-    }
-
-    boolean isGranted(Permit wanted) {
-        return wanted.equals(permit);
-    }
-
-    /** Whether the keepers will decide nothing more about a reserve. */
-    public boolean isSpent(Reserve reserve) {
-        boolean isDecided = permit != null
-                && permit.reserve().register() == reserve.register()
-                && !permit.reserve().since().isBehind(reserve.since());
-        return isDecided || (register != 0 && register != reserve.register());
-    }
-
-    /**
-     * A replica that has restarted gives the reserve up. That shows that no earlier process of its node went on with the reserve,
-     * and that none can if it is only frozen.
-     */
-    public void cancel(Reserve reserve) {
-        unwanted = reserve;
-    }
-
-    /** What is still to be asked of the keepers for that. */
-    public Optional<Permit> cancellation() {
-        return unwanted == null || isSpent(unwanted) ? Optional.empty() : Optional.of(unwanted.cancellation());
-    }
-
-    public int pastTerm() {
-        return pastTerm;
-    }
-
-    /** States a term that the group has reached. An override goes past it, even if the replicas that answer have forgotten it. */
-    public void setPastTerm(int term) {
-        pastTerm = term;
     }
 
     public int preferredLeader() {

@@ -7,10 +7,8 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Reserve;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -33,7 +31,6 @@ public final class RejoinCheck {
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private long mapVersion;
-
     private boolean mayFound = true;
     private boolean majorityMayFound;
 
@@ -66,13 +63,6 @@ public final class RejoinCheck {
         asked.remove(self);
 
         asked.forEach(member -> peers.send(member, new Ask(own.nonce())));
-        answers.setPermit(wishes.permit());
-    }
-
-    /** The reserve that this replica must have cancelled, now that the voters have answered. */
-    public Optional<Reserve> reserveToCancel() {
-        return answers.undecidedReserve()
-                .filter(reserve -> hasHeardVoters() && !(reserve.member() == self && isOpen()));
     }
 
     public void receive(int member, Message message) {
@@ -101,9 +91,7 @@ public final class RejoinCheck {
     public List<Integer> awaited() {
         boolean canFound =
                 majorityMayFound && answers.showNoEntries() && own.members().isMajority(answers::has);
-        return canFound
-                        || answers.showIdleReserve()
-                        || answers.leader().filter(this::showsNoVote).isPresent()
+        return canFound || answers.leader().filter(this::showsNoVote).isPresent()
                 ? List.of()
                 : required().stream().filter(member -> !answers.has(member)).toList();
     }
@@ -117,14 +105,6 @@ public final class RejoinCheck {
         return answers.ofOthers().findAny().isPresent();
     }
 
-    public Doubt doubt() {
-        return answers.undecidedReserve()
-                        .filter(reserve -> reserve.member() == self || hasHeardVoters())
-                        .isPresent()
-                ? Doubt.KEEPERS_SILENT
-                : Doubt.OLD_DISK;
-    }
-
     /** Why it is not open, for an operator. */
     public String problem() {
         String risk = " Overriding the gate resumes service, and loses any commits that ";
@@ -132,7 +112,6 @@ public final class RejoinCheck {
             String doubt = own.last().term() == 0
                     ? "it has no data, and cannot know that its group is new"
                     : "it has restarted, and cannot know that its disk is current";
-
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
         if (!mayFound && !mayHaveLostCommits()) {
@@ -160,10 +139,6 @@ public final class RejoinCheck {
         return new Pledge(term, vote, own.isImpaired());
     }
 
-    private boolean hasHeardVoters() {
-        return answers.best().members().voters().stream().allMatch(answers::has);
-    }
-
     /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */
     private boolean mayHaveLostCommits() {
         return !majorityMayFound && answers.mayHaveLostCommits();
@@ -174,7 +149,7 @@ public final class RejoinCheck {
         Members members = leader.members();
         boolean hasCommitted = leader.committed().term() == leader.term();
         return !(hasCommitted ? members.voters() : members.all()).contains(self)
-                && !leader.settled().voters().contains(self);
+                && !leader.settledVoters().contains(self);
     }
 
     /**
@@ -205,13 +180,12 @@ public final class RejoinCheck {
     }
 
     /**
-     * All who may vote, by the best log: its voters, its former voters, its reserve, and its learners, since one may have been promoted
+     * All who may vote, by the best log: its voters, its former voters, and its learners, since one may have been promoted
      * and elected unheard. A lone voter takes part in every decision, and its change has committed once it is on its disk.
      */
     private NavigableSet<Integer> involved() {
         Members members = answers.best().members();
-        NavigableSet<Integer> involved = new TreeSet<>(
-                members.voters().size() == 1 ? members.voters() : answers.withReserve(members.all(), members));
+        NavigableSet<Integer> involved = new TreeSet<>(members.voters().size() == 1 ? members.voters() : members.all());
         if (!(isLone() && members.equals(own.members()))) {
             involved.addAll(answers.formerVoters());
         }

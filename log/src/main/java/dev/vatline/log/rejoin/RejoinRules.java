@@ -12,17 +12,14 @@ public final class RejoinRules implements ElectionRules {
     private final Persistence disk;
     private final VoteFloor floor;
     private final RollCall rollCall;
-
     private final DesiredMembers desired;
     private final FirstElection firstElection = new FirstElection();
 
     public RejoinRules(int self, Persistence disk, VoteFloor floor, RollCall rollCall, DesiredMembers desired) {
-
         this.self = self;
         this.disk = disk;
         this.floor = floor;
         this.rollCall = rollCall;
-
         this.desired = desired;
     }
 
@@ -45,11 +42,6 @@ public final class RejoinRules implements ElectionRules {
     @Override
     public boolean mayWin(boolean isPoll) {
         return (isPoll && disk.pledge().term() > 0) || absentFounders().isEmpty();
-    }
-
-    @Override
-    public boolean mayCallReserve() {
-        return rollCall.hasPermit(disk.log().members());
     }
 
     @Override

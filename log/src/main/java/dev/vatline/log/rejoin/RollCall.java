@@ -2,10 +2,7 @@ package dev.vatline.log.rejoin;
 
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.Answer;
-import dev.vatline.log.raft.Permit;
-import dev.vatline.log.raft.Reserve;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +86,7 @@ public final class RollCall {
      */
     public boolean needsOverride(Members members) {
         Answers answers = finished;
-        if (answers == null || areMajority(absent(members), members) || answers.showNoEntries()) {
+        if (answers == null || canGoOnAlone(absent(members), members) || answers.showNoEntries()) {
             return false;
         }
         return members.voters().contains(self)
@@ -104,10 +101,7 @@ public final class RollCall {
      */
     public List<Integer> survivors(Members members) {
         Answers answers = finished;
-        if (answers == null
-                || !hasBestLog(answers)
-                || !needsOverride(members)
-                || canGoOnAlone(absent(members), members)) {
+        if (answers == null || !hasBestLog(answers) || !needsOverride(members)) {
             return List.of();
         }
         TreeSet<Integer> survivors = new TreeSet<>(List.of(self));
@@ -121,57 +115,8 @@ public final class RollCall {
         return List.copyOf(survivors);
     }
 
-    /** What to ask of the keepers at this tick. A gate waits for a reserve that has a permit, so none is taken until it can be used. */
-    public Optional<Permit> wantedPermit(Members members) {
-        Reserve reserve = members.reserve();
-        if (reserve == null || desired.isSpent(reserve) || ticks % ASKING_TICKS != 1) {
-            return Optional.empty();
-        }
-        if (needsReserve(members)) {
-            return Optional.of(reserve.permitFor(self));
-        }
-        return floor.isOverridden() && mayHaveLostReserve(members)
-                ? Optional.of(reserve.cancellation())
-                : Optional.empty();
-    }
-
-    public boolean awaitsPermit(Members members) {
-        return needsReserve(members) && !hasPermit(members);
-    }
-
-    boolean hasPermit(Members members) {
-        return members.reserve() != null && desired.isGranted(members.reserve().permitFor(self));
-    }
-
-    /** Whether this is one of two voters, the other is absent, and the reserve could vote for it. */
-    private boolean needsReserve(Members members) {
-        if (asking == null || members.reserve() == null || !members.voters().contains(self)) {
-            return false;
-        }
-        Answers answers = asking.answers();
-        Answer reserve = answers.of(members.reserve().member());
-        return reserve != null
-                && !reserve.isImpaired()
-                && absent(members).stream().anyMatch(voter -> !answers.has(voter))
-                && hasBestLog(answers);
-    }
-
-    /** Whether the reserve is absent, and may have elected another. */
-    private boolean mayHaveLostReserve(Members members) {
-        Reserve reserve = members.reserve();
-        return reserve != null
-                && finished != null
-                && !finished.has(reserve.member())
-                && !desired.isGranted(reserve.cancellation())
-                && !hasPermit(members);
-    }
-
-    /** Whether some voters may be serving where they are, perhaps with the reserve. Those of one region usually cannot, if others are elsewhere. */
+    /** Whether some voters may be serving where they are. Those of one region usually cannot, if others are elsewhere. */
     public boolean canGoOnAlone(List<Integer> some, Members members) {
-        return (!some.isEmpty() && mayHaveLostReserve(members)) || areMajority(some, members);
-    }
-
-    private boolean areMajority(List<Integer> some, Members members) {
         return members.isMajority(some::contains)
                 && (desired.mayCommitInOneRegion()
                         || desired.spanRegions(some)

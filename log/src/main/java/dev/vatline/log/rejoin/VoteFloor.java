@@ -84,7 +84,6 @@ public final class VoteFloor {
         }
         again = again == null ? newGate.get() : again;
         again.ask(wishes);
-        again.reserveToCancel().ifPresent(wishes::cancel);
     }
 
     public void receive(int member, Answer answer) {

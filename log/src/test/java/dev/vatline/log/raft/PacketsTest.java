@@ -37,17 +37,7 @@ final class PacketsTest {
             new Message.TakeOver(5, POSITION),
             new Message.Ask(-77),
             new Message.Answer(
-                    -77,
-                    5,
-                    POSITION,
-                    LogPosition.ORIGIN,
-                    false,
-                    true,
-                    false,
-                    true,
-                    MEMBERS,
-                    new Members(9, List.of(1, 2), List.of(4), Raft.NOBODY, new Reserve(4, POSITION, Long.MAX_VALUE)),
-                    9),
+                    -77, 5, POSITION, LogPosition.ORIGIN, false, true, false, true, MEMBERS, List.of(1, 2), 9),
             new Message.Loan(
                     POSITION, new LogPosition(310, 5), List.of(new LogEntry(301, 5, LogEntry.Kind.TERM, new byte[0]))),
             new Message.SnapshotPart(5, 3, 9, true, new byte[] {8}),

@@ -15,7 +15,7 @@ class ReturnToFounderTest {
     private final RejoinCheck gate = new RejoinCheck(
             0,
             new Message.Answer(
-                    1, 0, LogPosition.ORIGIN, LogPosition.ORIGIN, true, false, true, false, founders, founders, 0),
+                    1, 0, LogPosition.ORIGIN, LogPosition.ORIGIN, true, false, true, false, founders, List.of(0), 0),
             (_, _) -> {});
     private final DesiredMembers wishes = new DesiredMembers();
 
@@ -43,18 +43,28 @@ class ReturnToFounderTest {
         LogPosition ranAhead = new LogPosition(30, 5);
         Members moved = new Members(12, List.of(1), List.of());
         RejoinCheck heir = new RejoinCheck(
-                1, new Message.Answer(1, 2, real, real, true, false, false, false, moved, moved, 0), (_, _) -> {});
-
+                1, new Message.Answer(1, 2, real, real, true, false, false, false, moved, List.of(1), 0), (_, _) -> {});
         wishes.setMembers(List.of(0));
         wishes.setLeaving(List.of(1));
         heir.ask(wishes);
 
-        heir.receive(0, new Message.Answer(1, 5, ranAhead, ranAhead, true, false, false, false, founders, founders, 0));
+        heir.receive(
+                0, new Message.Answer(1, 5, ranAhead, ranAhead, true, false, false, false, founders, List.of(0), 0));
         assertThat(heir.awaited()).containsExactly(0);
         heir.receive(
                 0,
                 new Message.Answer(
-                        1, 0, LogPosition.ORIGIN, LogPosition.ORIGIN, true, false, true, true, founders, founders, 0));
+                        1,
+                        0,
+                        LogPosition.ORIGIN,
+                        LogPosition.ORIGIN,
+                        true,
+                        false,
+                        true,
+                        true,
+                        founders,
+                        List.of(0),
+                        0));
         assertThat(heir.isOpen()).isTrue();
         assertThat(heir.floor()).isEqualTo(real);
     }

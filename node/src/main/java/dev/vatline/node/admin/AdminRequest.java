@@ -60,11 +60,10 @@ public sealed interface AdminRequest {
      * Lets the replicas of a group that wait at the gate go on without the members that do not answer.
      *
      * @param present those that are not gone, which the operator's node finds out
-     * @param pastTerm a term that the group has reached, though its replicas may have forgotten it
      */
-    record OverrideGate(int group, List<Integer> present, int pastTerm) implements Change {
+    record OverrideGate(int group, List<Integer> present) implements Change {
         public OverrideGate(int group) {
-            this(group, List.of(), 0);
+            this(group, List.of());
         }
     }
 

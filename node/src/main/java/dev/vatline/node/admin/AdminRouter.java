@@ -204,14 +204,11 @@ public final class AdminRouter {
         });
     }
 
-    /** The map's next leader must see from its term that it may lack permits, and any node may know best how high that was. */
     private void override(int group, String who, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
-        boolean isMap = group == Charter.KEEPERS;
-        askStatus(isMap ? everyone() : seat == null ? List.of() : seat.holders(), status -> {
+        askStatus(seat == null ? List.of() : seat.holders(), status -> {
             List<NodeReport> nodes = status.nodes();
-            int pastTerm = isMap ? nodes.stream().mapToInt(NodeReport::mapTerm).reduce(1, Math::max) : 0;
-            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes), pastTerm);
+            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
             OverrideCheck.objection(group, nodes, self::nameOf)
                     .ifPresentOrElse(
                             objection -> reply.accept(new AdminReply.Refused(objection)),

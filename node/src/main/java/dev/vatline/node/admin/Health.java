@@ -459,7 +459,8 @@ public final class Health {
             return "has not started";
         }
         if (replica.role() == Role.WAITING && !replica.awaited().isEmpty()) {
-            String waiting = describeWait(replica);
+            String waiting = (replica.term() == 0 ? "has no data yet" : "has restarted") + ", and waits to hear from "
+                    + names(replica.awaited());
             return lead != null ? waiting : waiting + ". If that node is gone for good, see `vatline override --help`";
         }
         if (replica.role() == Role.CATCHING_UP || replica.role() == Role.OPENING) {
@@ -469,20 +470,6 @@ public final class Health {
             return (replica.isServing() ? "is held up: " : "takes no part: ") + replica.problem();
         }
         return lead != null && lead.report.lagging().contains(node.node()) ? "is behind its leader" : "";
-    }
-
-    private String describeWait(ReplicaReport replica) {
-        String waits = ", and waits to hear from " + names(replica.awaited());
-        if (replica.term() == 0) {
-            return "has no data yet" + waits;
-        }
-        return switch (replica.doubt()) {
-            case OLD_DISK -> "has restarted" + waits + ", since its disk could be an old copy";
-
-            case KEEPERS_SILENT -> "has restarted" + waits + ", or from the map's leader";
-            case NO_PERMIT -> "cannot be elected" + waits + ", or for a permit from the map's leader";
-            case TOO_FEW_VOTERS, NONE -> "hears too few voters" + waits;
-        };
     }
 
     private String names(List<Integer> nodes) {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
  * What one node says of itself.
  *
  * @param hasPast whether its own records show that the cluster has run
- * @param mapTerm a term that the map reached after its last override, or zero
  * @param connections to other nodes
  * @param packetsSent to other nodes, since it started
  * @param backlogs for each kernel that it leads, the few sources with the most under way
@@ -20,7 +19,6 @@ public record NodeReport(
         int node,
         long mapVersion,
         boolean hasPast,
-        int mapTerm,
         int clients,
         int connections,
         long packetsSent,
@@ -43,7 +41,6 @@ public record NodeReport(
                 node,
                 mapVersion,
                 hasPast,
-                mapTerm,
                 clients + other.clients,
                 connections + other.connections,
                 packetsSent + other.packetsSent,

@@ -2,7 +2,6 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.log.rejoin.Doubt;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ public record ReplicaReport(
         boolean isWarming,
         int term,
         String problem,
-        Doubt doubt,
         List<Integer> awaited,
         List<Integer> lagging,
         long commitIndex,

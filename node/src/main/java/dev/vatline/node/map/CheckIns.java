@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * dark zone returns, the absence of the others counts from then.
  */
 final class CheckIns {
-    static final int MISSED_CHECK_INS = 3;
+    private static final int MISSED_CHECK_INS = 3;
     private static final long CATCHING_UP_MILLIS = 20_000;
 
     private final long startedMillis;

@@ -1,12 +1,7 @@
 package dev.vatline.node.map;
 
-import dev.vatline.base.Decoder;
-import dev.vatline.base.Encoder;
-import dev.vatline.log.Replica;
 import dev.vatline.log.Storage;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.file.SavedFile;
-import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
 import java.util.BitSet;
@@ -28,11 +23,7 @@ public final class KernelPasts {
 
     private static final String FILE = "begun";
 
-    private static final String TERM_FILE = "map-term";
-
     private final SavedFile file;
-    private final SavedFile termFile;
-    private final Map<Integer, Permit> permits = new ConcurrentHashMap<>();
     private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
@@ -40,9 +31,6 @@ public final class KernelPasts {
     private List<Progress> echoes = List.of();
     private volatile BitSet begun;
     private volatile boolean isHeard;
-    private volatile boolean areKeepersSilent;
-    private volatile long register;
-    private volatile int mapTerm;
 
     /**
      * Blocks.
@@ -58,41 +46,6 @@ public final class KernelPasts {
             file.save(known.toByteArray());
         }
         begun = known;
-        termFile = new SavedFile(loop, storage, TERM_FILE);
-        byte[] term = termFile.load();
-        mapTerm = term == null ? 0 : Decoder.whole(term, Decoder::count);
-    }
-
-    /** The id of the keepers' {@link PermitRegister}, or zero until they have answered. */
-    public long register() {
-        return register;
-    }
-
-    /** The keepers are silent, so kernels drop their reserves, and can restart without them. Returns whether that is news. */
-    boolean noteSilence() {
-        boolean isNews = !areKeepersSilent;
-        areKeepersSilent = true;
-        return isNews;
-    }
-
-    public boolean areKeepersSilent() {
-        return areKeepersSilent;
-    }
-
-    public @Nullable Permit permit(int kernel) {
-        return permits.get(kernel);
-    }
-
-    /** A term that the keepers reached after their last override, or zero. The next override must show, so it must go past that. */
-    public int mapTerm() {
-        return mapTerm;
-    }
-
-    private void learnMapTerm(int term) {
-        if (Replica.isOverrideBetween(mapTerm, term)) {
-            mapTerm = term;
-            termFile.save(new Encoder().number(term).finish());
-        }
     }
 
     /** Whether any kernel is known to have begun. */
@@ -151,20 +104,14 @@ public final class KernelPasts {
     }
 
     /** Takes the keepers' answer, on the first loop. Returns whether a replica may have been waiting for it. */
-    boolean hear(PeerMessage.Counted answer) {
-        answer.held().forEach(each -> remembered.put(each.kernel(), each));
-        echoes = answer.held().stream()
+    boolean hear(boolean isProven, byte[] kernels, List<Progress> progress) {
+        progress.forEach(each -> remembered.put(each.kernel(), each));
+        echoes = progress.stream()
                 .filter(each -> each.kind() == Progress.Kind.ECHOED)
                 .toList();
-        learnMapTerm((int) answer.term());
-        boolean hasMore = learn(answer.begun()) || register != answer.register() || areKeepersSilent;
-        areKeepersSilent = false;
-        register = answer.register();
-        for (PeerMessage.KernelPermit each : answer.permits()) {
-            hasMore |= !each.permit().equals(permits.put(each.kernel(), each.permit()));
-        }
-        boolean isFirst = answer.isProven() && !isHeard;
-        isHeard |= answer.isProven();
+        boolean hasMore = learn(kernels);
+        boolean isFirst = isProven && !isHeard;
+        isHeard |= isProven;
         return hasMore || isFirst;
     }
 

@@ -2,7 +2,6 @@ package dev.vatline.node.map;
 
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.audit.KeeperEntries;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +66,6 @@ public final class MapLeader {
     private final List<ListedMove> vatMoves = new ArrayList<>();
     private final MoveLog moveLog;
     private final KernelRecords records;
-    private final PermitRegister permits;
     private final Map<Integer, Runnable> unproven = new TreeMap<>();
     private final KeeperEntries auditLog;
     private final ListedChanges changes;
@@ -78,14 +75,7 @@ public final class MapLeader {
     private Loop.Timer timer;
 
     public MapLeader(
-            Leadership leadership,
-            int term,
-            RandomGenerator random,
-            Loop loop,
-            Self self,
-            long checkInMillis,
-            long deadAfterMillis,
-            Outlet outlet) {
+            Leadership leadership, Loop loop, Self self, long checkInMillis, long deadAfterMillis, Outlet outlet) {
         this.leadership = leadership;
         this.loop = loop;
         this.self = self;
@@ -104,7 +94,6 @@ public final class MapLeader {
         } else {
             changes.committed(committed);
         }
-        permits = new PermitRegister(leadership, term, random);
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
         secondRegion = new SecondRegion(leadership, roll, outlet);
@@ -152,7 +141,6 @@ public final class MapLeader {
 
     PeerMessage.Counted answer(int node, long term, boolean isProven) {
         List<Progress> held = new ArrayList<>();
-        List<PeerMessage.KernelPermit> decided = new ArrayList<>();
         for (Seat seat : latest.map().kernels()) {
             boolean isHeld = seat.replicas().contains(node) || seat.leaving().contains(node);
             boolean needsWitness = isAlone() && seat.replicas().contains(self.id());
@@ -160,20 +148,9 @@ public final class MapLeader {
             if (progress != null) {
                 held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.as(Progress.Kind.ECHOED));
             }
-            Permit permit = isHeld ? permits.committed(seat.kernel()) : null;
-            if (permit != null) {
-                decided.add(new PeerMessage.KernelPermit(seat.kernel(), permit));
-            }
         }
         boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
-        return new PeerMessage.Counted(
-                self.charter().version(), term, isProven, hasAllKeepers, records.begun(), held, permits.id(), decided);
-    }
-
-    /** Decides on a kernel's reserve, and runs {@code then} once its {@linkplain #answer answers} show the decision. */
-    void decide(PeerMessage.KernelPermit wanted, Runnable then) {
-        refresh();
-        permits.decide(wanted.kernel(), wanted.permit(), then);
+        return new PeerMessage.Counted(self.charter().version(), term, isProven, hasAllKeepers, records.begun(), held);
     }
 
     /** Lists vats that a kernel has given to another. */
@@ -365,7 +342,6 @@ public final class MapLeader {
         if (self.charter().version() > latest.version()) {
             latest = self.charter();
             latest.changes().forEach(auditLog::add);
-            permits.beginAgain();
         }
         roll.heard(self.id(), loop.steadyMillis());
         roll.advance(latest.map(), loop.steadyMillis());

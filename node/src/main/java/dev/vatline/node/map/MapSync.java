@@ -3,7 +3,6 @@ package dev.vatline.node.map;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
@@ -18,6 +17,7 @@ import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.Progress;
 import dev.vatline.node.peer.Routes;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
@@ -196,40 +196,29 @@ public final class MapSync implements MapLeader.Outlet {
                 }
                 count(sender, keeper);
             }
-            case PeerMessage.KernelPermit wanted -> {
-                if (keeper == null) {
-                    sender.reply(listener.leaderOfMap());
-                } else {
-                    keeper.decide(wanted, () -> {
-                        answer(sender, keeper, false);
-                        int reserve = wanted.permit().reserve().member();
-                        channels.send(
-                                reserve,
-                                Lane.LINKS,
-                                keeper.answer(reserve, listener.leaderOfMap().term(), false),
-                                false);
-                    });
-                }
-            }
             case PeerMessage.Shed(ShedOrder order) -> listener.shed(order);
             case PeerMessage.Moved(ListedMove move) -> {
                 if (keeper != null) {
                     keeper.moved(move);
                 }
             }
-            case PeerMessage.Counted answer -> {
-                long version = answer.charterVersion();
-                boolean isProven = answer.isProven();
-                self.setAllKeepersUp(answer.hasAllKeepers());
+            case PeerMessage.Counted(
+                    long version,
+                    long term,
+                    boolean isProven,
+                    boolean hasAllKeepers,
+                    byte[] begun,
+                    List<Progress> held) -> {
+                self.setAllKeepersUp(hasAllKeepers);
                 unansweredCheckIns = 0;
-                routes.heard(Charter.KEEPERS, sender.node(), answer.term());
+                routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
                     answeredMillis = loop.steadyMillis();
                     confirmedMillis = isProven ? answeredMillis : confirmedMillis;
                     self.setKnowsTokens(true);
                 }
-                boolean isNews = pasts.hear(answer);
+                boolean isNews = pasts.hear(isProven, begun, held);
                 if ((isProven && witnesses.keeperHas(version)) || isNews) {
                     listener.charterChanged();
                 }
@@ -307,10 +296,6 @@ public final class MapSync implements MapLeader.Outlet {
         routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat, version), true);
     }
 
-    public void askPermit(int kernel, Permit wanted) {
-        routes.send(Charter.KEEPERS, new PeerMessage.KernelPermit(kernel, wanted), true);
-    }
-
     /** The list of moves lacks this one if the map has no leader now. */
     public void moved(ListedMove move) {
         LOG.info("Moved {}", Labels.printable(move.describe()));
@@ -356,9 +341,7 @@ public final class MapSync implements MapLeader.Outlet {
                     listener.charterChanged();
                 }
             }
-            if (unansweredCheckIns++ >= CheckIns.MISSED_CHECK_INS && pasts.noteSilence()) {
-                listener.charterChanged();
-            }
+            unansweredCheckIns++;
             measureAndCheckIn();
         }
     }

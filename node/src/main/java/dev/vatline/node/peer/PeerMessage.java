@@ -3,7 +3,6 @@ package dev.vatline.node.peer;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.charter.Difference;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
@@ -259,22 +258,10 @@ public sealed interface PeerMessage {
      *
      * @param begun a bit for each kernel that has begun
      * @param held what it remembers of the kernels that the receiver holds
-     * @param register the id of its list of permits
-     * @param permits the latest of each of those kernels that has had one
      */
     record Counted(
-            long charterVersion,
-            long term,
-            boolean isProven,
-            boolean hasAllKeepers,
-            byte[] begun,
-            List<Progress> held,
-            long register,
-            List<KernelPermit> permits)
+            long charterVersion, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held)
             implements OfMap {}
-
-    /** By itself, it asks the leading keeper for this permit. */
-    record KernelPermit(int kernel, Permit permit) implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */
     record Fetch(long charterVersion) implements OfMap {}

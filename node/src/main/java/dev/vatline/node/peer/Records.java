@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Address;
@@ -52,7 +51,6 @@ public final class Records {
             given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
             given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
             given(Progress.class, Progress::write, Progress::read),
-            given(Permit.class, Permit::encode, Permit::decode),
             given(Testament.class, Testament::write, Testament::read),
             given(Culprit.class, Culprit::write, Culprit::read),
             given(Backlog.class, Backlog::write, Backlog::read));

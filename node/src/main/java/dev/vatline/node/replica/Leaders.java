@@ -3,7 +3,6 @@ package dev.vatline.node.replica;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.raft.Fitness;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
@@ -33,15 +32,13 @@ public interface Leaders {
 
     KernelDriver startKernel(int id, Leadership leadership, Loop loop, KernelDriver.Outlet outlet, Recorder recorder);
 
-    MapLeader startMap(Leadership leadership, int term);
+    MapLeader startMap(Leadership leadership);
 
     /** A replica has begun to serve. */
     void started(PeerMessage.Leader leader);
 
     /** A group's members are now the replicas of this seat, from this version of the charter. */
     void settled(Seat seat, long charterVersion);
-
-    void askPermit(int kernel, Permit wanted);
 
     /** A kernel threw what it never should. */
     void threw(Throwable bug);

@@ -11,7 +11,6 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.raft.Fitness;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -169,19 +168,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(
-            long mapVersion, Seat seat, Seat keepers, List<String> regions, Set<Integer> removed, boolean mayFound) {
+    void follow(long mapVersion, Seat seat, List<String> regions, Set<Integer> removed, boolean mayFound) {
         replica.wishes().setMapVersion(mapVersion);
         replica.wishes().setMembers(seat.replicas());
         replica.wishes().setRegions(regions);
         replica.wishes().setLeaving(seat.leaving());
         replica.wishes().setRemoved(removed);
-        boolean canKeepersOutliveTwo =
-                keepers.replicas().size() > 1 && !seat.replicas().containsAll(keepers.replicas());
-        replica.wishes()
-                .setMayKeepReserve(canKeepersOutliveTwo && !leaders.pasts().areKeepersSilent());
-        replica.wishes().setRegister(leaders.pasts().register());
-        replica.wishes().setPermit(leaders.pasts().permit(group));
         replica.wishes().setPreferredLeader(seat.replicas().getFirst());
         isMapRecent = mayFound;
         forbidSecondFounding();
@@ -233,7 +225,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Notice notice -> ahead.take(notice);
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
             case PeerMessage.OfTestaments word -> ahead.take(sender, word);
-
             case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -281,7 +272,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     /** Goes on without the members that do not answer, unless they are {@code present}. Returns whether it was waiting. */
-    public boolean overrideGate(List<Integer> present, int pastTerm) {
+    public boolean overrideGate(List<Integer> present) {
         replica.wishes().setPresent(Set.copyOf(present));
         int termBefore = replica.term();
         if (history.mayBeOverridden() || HistoryCheck.isWait(problem)) {
@@ -290,7 +281,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             serveIfSound();
             return true;
         }
-        replica.wishes().setPastTerm(pastTerm);
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
             history.override(termBefore);
@@ -348,7 +338,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
-                status.doubt(),
                 status.awaited(),
                 status.followers().stream()
                         .filter(follower -> !follower.isCaughtUp())
@@ -492,7 +481,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     private void startMap(Leadership granted) {
-        mapLeader = leaders.startMap(granted, term);
+        mapLeader = leaders.startMap(granted);
         ahead.leadKeepers(granted);
         started();
     }
@@ -555,11 +544,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         ahead.deposed();
         stopServing();
         placeWaitingClients();
-    }
-
-    @Override
-    public void askKeepers(Permit wanted) {
-        leaders.askPermit(group, wanted);
     }
 
     @Override

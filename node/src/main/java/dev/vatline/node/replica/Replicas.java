@@ -103,13 +103,7 @@ public final class Replicas {
         for (Seat seat : charter.seats()) {
             if (isOurs(seat) && !closing.contains(seat.kernel())) {
                 hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))
-                        .follow(
-                                charter.version(),
-                                seat,
-                                charter.keepers(),
-                                regions,
-                                removed,
-                                mayFound.test(charter, seat.kernel()));
+                        .follow(charter.version(), seat, regions, removed, mayFound.test(charter, seat.kernel()));
             }
         }
     }

@@ -1,7 +1,6 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
-import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -208,15 +207,14 @@ final class LostNodes {
     }
 
     /**
-     * A {@link DoomedPair} reboots the third node of its rank. A kernel that has come to share that node with only one of the
-     * pair then waits for an operator, as after any reboot within seconds of a loss. No other wait is overridden.
+     * A {@link DoomedPair} restarts the third node of its rank. A kernel that has come to share that node with only one of the
+     * pair then waits for an operator, as after any restart within seconds of a loss.
      */
     private void overrideWaitsForLostNodes() {
         AdminClient operator = world.operator(SURVIVOR);
         if (world.await(operator.ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
             reports.nodes().stream()
                     .flatMap(node -> node.replicas().stream())
-                    .filter(replica -> replica.doubt() == Doubt.OLD_DISK)
                     .filter(replica -> replica.awaited().stream()
                             .anyMatch(node -> world.map().node(node).standing() == Standing.DRAINING))
                     .map(ReplicaReport::group)

@@ -31,7 +31,6 @@ final class GateStorm {
     private final SplittableRandom random;
     private final Group group;
     private final Keepers keepers;
-
     private final Set<LogPosition> turningPoints = new HashSet<>();
     private final Map<Machine, List<Copy>> copies = new HashMap<>();
 
@@ -51,7 +50,6 @@ final class GateStorm {
                     IntStream.range(0, 6).mapToObj(id -> "region " + id % 3).toList();
         }
         group.ledger.valueBytes = 20;
-        group.keepsReserve = seed % 3 > 0;
         keepers = new Keepers(group, random.split());
         CommitCheck commits = new CommitCheck();
         group.tap = (link, packet) -> {

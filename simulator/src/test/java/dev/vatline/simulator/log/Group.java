@@ -48,8 +48,6 @@ final class Group {
     long packets;
     long largestPacket;
     int leaderships;
-    boolean keepsReserve;
-    final Permits permits = new Permits(this);
     private final Map<List<Integer>, Long> linkFreeNanos = new HashMap<>();
 
     Group(long seed, int founderCount, int machineCount, LogTuning tuning) {

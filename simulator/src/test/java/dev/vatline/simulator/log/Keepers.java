@@ -82,14 +82,6 @@ final class Keepers {
         }
     }
 
-    /** Kills a node's process, and keeps it down. Its machine keeps its memory. */
-    void kill(Machine machine) {
-        stopped.add(machine);
-        if (machine.isUp()) {
-            machine.kill();
-        }
-    }
-
     void start(Machine machine) {
         if (stopped.remove(machine)) {
             versionsAtStart[machine.id] = latest.version;

@@ -6,7 +6,6 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.raft.Permit;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.disk.Disk;
@@ -17,9 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One simulated machine, with a replica that writes to the ledger when it leads. */
-final class Machine implements Replica.Listener, Replica.Transport {
+final class Machine implements Replica.Listener {
     final int id;
-    SimulatedDisk disk;
+    final SimulatedDisk disk;
     long heardUntilNanos;
     SimulatedProcess process;
     Replica replica;
@@ -74,15 +73,14 @@ final class Machine implements Replica.Listener, Replica.Transport {
         process = new SimulatedProcess(group.timeline, 0).using(disk);
         loop = process.newLoop();
         Replica.Identity identity = new Replica.Identity(7, id, group.founders, group.random.nextLong());
-        replica = Replica.open(identity, loop, disk.storage(), this, this, group.tuning);
+        replica = Replica.open(
+                identity, loop, disk.storage(), (to, packet) -> group.send(id, to, packet), this, group.tuning);
         readMap();
     }
 
     void readMap() {
         replica.wishes().setMembers(seat == null ? group.wanted : seat.wanted());
         replica.wishes().setRegions(group.regions);
-        replica.wishes().setMayKeepReserve(group.keepsReserve);
-        group.permits.tell(this);
         replica.wishes().setMapVersion(seat == null ? group.mapVersion : seat.version());
         if (seat != null) {
             replica.wishes().setLeaving(seat.leaving());
@@ -147,16 +145,6 @@ final class Machine implements Replica.Listener, Replica.Transport {
             byte[] packet = ByteBuffer.allocate(4).putInt(written.name()).array();
             leadership.delegate(releaser, packet, () -> release(id, packet));
         }
-    }
-
-    @Override
-    public void send(int member, byte[] packet) {
-        group.send(id, member, packet);
-    }
-
-    @Override
-    public void askKeepers(Permit wanted) {
-        group.permits.ask(wanted);
     }
 
     @Override

@@ -46,7 +46,6 @@ final class Storm {
                     .mapToObj(id -> "region " + id % replicas)
                     .toList();
         }
-        group.keepsReserve = seed % 3 > 0;
         group.delayNanos = random.nextInt(4) == 0 ? 40_000_000 : 100_000;
         for (Machine machine : group.machines) {
             machine.disk.setSyncNanos(0, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000);

@@ -21,7 +21,6 @@ import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Host;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -88,8 +87,6 @@ class KeeperTest implements MapLeader.Outlet {
     private final Self self = new Self("a", movingAt(2));
     private final MapLeader keeper = new MapLeader(
             new Unopposed(new HeapRows(List.of())),
-            1,
-            new SplittableRandom(1),
             new SimulatedProcess(timeline, 0).newLoop(),
             self,
             3_000,

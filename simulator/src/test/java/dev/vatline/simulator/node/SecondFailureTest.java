@@ -4,28 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.log.rejoin.Doubt;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Two failures after which the replicas that are up have every commit, and go on if they can know it. Where they cannot, an
- * override resumes service and loses nothing.
+ * Two failures after which the replicas that are up have every commit, but cannot know it. An override resumes service and
+ * loses nothing. That they go on without one is what is still wanted.
  */
 class SecondFailureTest {
     enum Failures {
@@ -35,7 +31,6 @@ class SecondFailureTest {
     }
 
     private static final Duration A_WHILE = Duration.ofSeconds(30);
-    private static final Duration SOON = Duration.ofSeconds(10);
 
     private World world;
     private Client client;
@@ -50,54 +45,6 @@ class SecondFailureTest {
         List.of(Charter.KEEPERS, 0).forEach(group -> operator.ask(new AdminRequest.OverrideGate(group)));
 
         assertServes();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2, 1, 5, true", "0, 1, 5, true", "1, 0, 15, true", "0, 2, 8, true", "2, 0, 6, false", "0, 1, 15, false"
-    })
-    void anOutageAndThenALossNeedNoOperatorOnNineNodes(int away, int lost, int seconds, boolean isGentle) {
-        start(World.plan());
-        loseDuringOutage(away, lost, seconds, isGentle ? SimulatedNode::stop : SimulatedNode::losePower);
-
-        assertServesWithin(SOON);
-    }
-
-    @Test
-    void aReserveWaitsForTheMapAndSaysSo() {
-        start(World.plan());
-        Cut outside = world.isolate("east");
-        loseDuringOutage(2, 1, 6, SimulatedNode::losePower);
-        world.run(A_WHILE);
-
-        assertThat(world.node("east-2").replicas()).allMatch(replica -> replica.doubt() == Doubt.KEEPERS_SILENT);
-        outside.mend();
-        assertServes();
-    }
-
-    @ParameterizedTest(name = "of all nodes: {0}")
-    @ValueSource(booleans = {false, true})
-    void aRestartBesideADeadReserveNeedsNoOperator(boolean isOfAll) {
-        start(World.plan());
-        SimulatedNode dead = world.node("east-2");
-        dead.destroy();
-        world.run(Duration.ofSeconds(6));
-        (isOfAll ? world.nodes() : List.of(world.node("east-0")))
-                .stream().filter(node -> node != dead).forEach(SecondFailureTest::restart);
-
-        assertServesWithin(Duration.ofSeconds(5));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aRegionThatHasLongBeenCutOffRestartsNodesBesideADeadOne(int count) {
-        start(World.plan());
-        world.node("east-2").destroy();
-        world.run(Duration.ofSeconds(6));
-        var _ = world.isolate("east");
-        world.run(Duration.ofSeconds(15));
-        world.nodesIn("east").subList(2 - count, 2).forEach(SecondFailureTest::restart);
-
-        assertServesWithin(SOON);
     }
 
     /** Any of the three may be the leader. */
@@ -125,14 +72,14 @@ class SecondFailureTest {
 
     @Test
     @ExpectedToFail("a paused node keeps its vote for 15 s, and a replica that restarts must hear every voter")
-    void aRestartEarlyInAnothersPauseNeedsNoOperator() {
+    void norDoesItEarlyInItsPause() {
         restartEarlyInAPause();
 
         assertServes();
     }
 
     @Test
-    void aRestartEarlyInAPauseGoesOnOnceThePausedNodeIsRestarted() {
+    void thatWaitEndsWhenThePausedNodeIsRestarted() {
         restartEarlyInAPause();
         world.run(Duration.ofSeconds(20));
         restart(world.node("east-2"));
@@ -153,8 +100,8 @@ class SecondFailureTest {
     }
 
     @Test
-    @ExpectedToFail("the keepers are the same three nodes, so nobody can give a permit")
-    void anOutageAndThenALossNeedNoOperatorOnThreeNodes() {
+    @ExpectedToFail("a replica that has lost its vote gets it back only from both of the others")
+    void anOutageAndThenALossNeedNoOperator() {
         suffer(Failures.AN_OUTAGE_AND_THEN_A_LOSS);
         assertServes();
     }
@@ -220,7 +167,6 @@ class SecondFailureTest {
 
     private void start(Plan plan) {
         world = plan.start();
-
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
         tally = client.await(Traffic.create(client, "tally", 0));
@@ -232,20 +178,9 @@ class SecondFailureTest {
         node.restart();
     }
 
-    private void loseDuringOutage(int away, int lost, int seconds, Consumer<SimulatedNode> outage) {
-        outage.accept(world.node("east-" + away));
-        world.run(Duration.ofSeconds(seconds));
-        world.node("east-" + lost).destroy();
-        world.node("east-" + away).restart();
-    }
-
     private void assertServes() {
-        assertServesWithin(Duration.ofMinutes(3));
-    }
-
-    private void assertServesWithin(Duration limit) {
         Promise<Long> next = tally.count(2);
-        assertThat(world.runUntil(next::isSettled, limit))
+        assertThat(world.runUntil(next::isSettled, Duration.ofMinutes(3)))
                 .as("the call is answered")
                 .isTrue();
         assertThat(client.await(next)).isEqualTo(2);
