@@ -226,8 +226,7 @@ public final class Node implements Acceptor {
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
-                (shard, done) ->
-                        done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk())),
+                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 

@@ -2,8 +2,9 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.log.ReplicaStatus.Role; import dev.vatline.node.Tuning; 
 import dev.vatline.client.Client;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.Tuning;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -76,7 +77,8 @@ class FrozenVoterTest {
         world.runUntil(() -> hasPassedTheGate(successor));
         third.losePower();
         try (Client client = client("first")) {
-            assertThat(client.await(client.lookup("tally", Tally.class).count(2))).isEqualTo(2);
+            assertThat(client.await(client.lookup("tally", Tally.class).count(2)))
+                    .isEqualTo(2);
         }
         restarted.stream().filter(SimulatedNode::isUp).forEach(SimulatedNode::losePower);
         var _ = cut(successor, nodesBut(other));
@@ -94,22 +96,33 @@ class FrozenVoterTest {
 
     private static boolean hasPassedTheGate(SimulatedNode node) {
         return node.replicas().stream()
-                .anyMatch(replica -> replica.group() == KERNEL && List.of(Role.FOLLOWER, Role.LEADER).contains(replica.role()));
+                .anyMatch(replica -> replica.group() == KERNEL
+                        && List.of(Role.FOLLOWER, Role.LEADER).contains(replica.role()));
     }
 
     private static boolean serves(SimulatedNode node) {
-        return node.isUp() && node.replicas().stream().anyMatch(replica -> replica.group() == KERNEL && replica.isServing());
+        return node.isUp()
+                && node.replicas().stream().anyMatch(replica -> replica.group() == KERNEL && replica.isServing());
     }
 
     private List<SimulatedNode> nodesBut(SimulatedNode... some) {
-        return world.nodes().stream().filter(node -> !List.of(some).contains(node)).toList();
+        return world.nodes().stream()
+                .filter(node -> !List.of(some).contains(node))
+                .toList();
     }
 
     private Cut cut(SimulatedNode node, List<SimulatedNode> from) {
-        return world.network().partition(List.of(node.host()), from.stream().filter(each -> !each.equals(node)).map(SimulatedNode::host).toList());
+        return world.network()
+                .partition(
+                        List.of(node.host()),
+                        from.stream()
+                                .filter(each -> !each.equals(node))
+                                .map(SimulatedNode::host)
+                                .toList());
     }
 
     private Client client(String name) {
-        return world.clientProcess(name, "east", options -> options.onKernel(KERNEL)).client();
+        return world.clientProcess(name, "east", options -> options.onKernel(KERNEL))
+                .client();
     }
 }
