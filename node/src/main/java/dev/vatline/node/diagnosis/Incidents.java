@@ -34,18 +34,19 @@ public record Incidents(
         @Nullable String vat,
         @Nullable String type) {
     private static final int MOST_ROUNDS = 4;
+    private static final long COUNTING_MILLIS = 10_000;
     private static final Comparator<Incident> OLDEST_FIRST =
             Comparator.comparingLong(Incident::timeMillis).thenComparingLong(it -> Incident.parse(it.id()));
 
     /** The oldest few, of {@code total}. */
     public record Listing(List<Incident> oldest, long total) {}
 
-    /** {@link Health#waitingWork()}, counted by id if vats are moving and every kernel answers. */
+    /** {@link Health#waitingWork()}, counted by id if vats are moving and that can be done in ten seconds. */
     public static List<String> waitingWork(Health health, Supplier<Probe> probes) {
         if (!health.movesVats() || !health.isServing()) {
             return health.waitingWork();
         }
-        Probe probe = probes.get();
+        Probe probe = probes.get().givingUpAfter(COUNTING_MILLIS);
         long parked =
                 new Incidents(probe, Space.PARKED_TURNS, null, null).locateAll().size();
         long failures =

@@ -58,6 +58,7 @@ public final class Probe {
     private final Waiter waiter;
     private final Progress progress;
     private final Map<Integer, Long> clocks = new HashMap<>();
+    private final Map<Integer, Long> firstClocks = new HashMap<>();
     private final Map<Long, Integer> homes = new HashMap<>();
     private final Map<Integer, Administration> routes = new HashMap<>();
     private final Set<Integer> silent = new TreeSet<>();
@@ -65,6 +66,7 @@ public final class Probe {
     private final Health health;
     private long rowsRead;
     private long manyRows = 100_000;
+    private long patienceMillis = Long.MAX_VALUE;
 
     /** Throws {@link IllegalStateException} if the cluster refuses, or cannot be reached. So may any later use. */
     public Probe(Administration client, Waiter waiter, Progress progress) {
@@ -83,6 +85,12 @@ public final class Probe {
     /** Sets how many rows are too many to read for one question. Past that, diagnoses take shortcuts. */
     public Probe takingAsMany(long rows) {
         manyRows = rows;
+        return this;
+    }
+
+    /** Has each kernel count as silent from this long after its first answer, which ends any search. */
+    Probe givingUpAfter(long millis) {
+        patienceMillis = millis;
         return this;
     }
 
@@ -299,6 +307,10 @@ public final class Probe {
             }
             Page page = reply.expect(AdminReply.Examined.class).page();
             clocks.put(kernel, page.timeMillis());
+            if (ageMillis(kernel, firstClocks.computeIfAbsent(kernel, _ -> page.timeMillis())) > patienceMillis) {
+                silent.add(kernel);
+                return;
+            }
             rowsRead += page.rowsRead();
             if (page.facts().stream().anyMatch(fact -> isLast.test(kernel, fact))) {
                 queue.clear();

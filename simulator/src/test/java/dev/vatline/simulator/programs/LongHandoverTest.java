@@ -91,10 +91,24 @@ class LongHandoverTest {
         assertThat(waitingWork()).singleElement().asString().startsWith("parked turns: 3000, with 0 more");
     }
 
+    @Test
+    void aCountThatTakesTooLongIsGivenRoughly() {
+        world.run(Duration.ofMillis(10));
+
+        assertThat(waitingWork((_, _) -> world.run(Duration.ofSeconds(6))))
+                .singleElement()
+                .asString()
+                .contains("roughly, since vats are moving");
+    }
+
     private List<String> waitingWork() {
+        return waitingWork((_, _) -> {});
+    }
+
+    private List<String> waitingWork(Probe.Progress progress) {
         AdminReply reports = world.await(world.operator("east").ask(new AdminRequest.Status()));
         return Incidents.waitingWork(
                 new Health((AdminReply.Reports) reports),
-                () -> new Probe(world.operator("east"), world::await, (_, _) -> {}));
+                () -> new Probe(world.operator("east"), world::await, progress));
     }
 }
