@@ -1,6 +1,25 @@
 # The promises, checked under faults
 
-## For release 0.4.0, after the last fixes
+## For release 0.4.0, after permits were removed again
+
+A model that wrote none of the product ran these once each on a clean clone of e7ade37c, with seeds 124878 and 124879 and 12 crowded cores, so speed was not judged.
+Its 15 records, of 174,865 requests, 332,929 deliveries and 111 faults and changes, showed no loss, repeat, reordering or false answer. Each had about a minute of faults at most, so a rare failure would be missed, as the known wrong order of `LateRelayTest` was.
+
+Twelve passed: four upgrades from the three releases, two storms, an early release, a cut between regions, two with changes of members, and backups and `abandon` among moves.
+So did the three tutorials, the demo, the 94 JUnit cases of known bugs, 120 simulated runs, 36 further seeded tests, and 325,274 checked calls among moves. The audit and the known bugs' scripts were not run.
+
+**Three records failed.**
+
+| Record | What happened |
+|---|---|
+| Second failures on three nodes | The kernels and the map waited for an `override`, which lost nothing. That is a known issue. |
+| Second failures on nine nodes | Three kernels waited likewise, and a move to one of them gave up meanwhile. |
+| A storm with changes of members | A move failed with `MoveFailed` after half a second, because a drain had just begun to retire its target. The vat was unharmed, and the same request then took it to the heir. 2836c65f has that rule too, but the manual does not list it among the reasons why a move fails. |
+
+It also read the last changes, and found no bug: the removal of permits (ab1247c9), f9c7cc9b, 1bd1c5b0 and e9af8dd0. The log's `raft` and `rejoin` packages are exactly as at 4f34d690, and the recorder and its checks have not changed since then.
+The log's `Storm` now counts a dead member's silence from its last packet. That is up to about two seconds more lenient, which is right, since no replica can tell a repeated packet from a new one. Its assertions are the same.
+
+## For release 0.4.0, after permits were first removed
 
 A model that wrote none of the product ran these on a clean clone of 6ace46f2, with seeds 144046 and 144047 and 16 crowded cores, so speed was not judged.
 Its 12 records, of 150,087 requests, 283,548 deliveries and 87 faults and changes, showed no loss, repeat, reordering or false answer. Each had about a minute of faults, so a rare failure would be missed.
