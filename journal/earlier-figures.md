@@ -121,6 +121,23 @@ The host was often busy: \* marks the runs of the first command that it slowed, 
 
 The runs with 15 and 30 nodes had `--node-option=-XX:ActiveProcessorCount=2`, and those with 15 had heaps of 3 GiB. They warmed up for 40 and 30 s, and the others for 20.
 
+Partway through that work, two more series gave these. The manual had them until 6079637d and e7ade37c were measured.
+
+| `./vatline bench chain --load peak` | Figure | 2836c65f | dc0fd27d |
+|---|---|---|---|
+| `--nodes 15 --scale 20 --vats-per-node 1000` | p50, ms | 570, 567, 561 | 540, 546, 541 |
+| | p99, ms (aim 540) | **774, 1,237, 683** | **859, 669, 795** |
+| | µs a call (aim 60) | **134, 131, 130** | **91, 96, 93** |
+
+| | Figure | 2836c65f | 532f6e75 |
+|---|---|---|---|
+| `--nodes 30 --shape near` | p50, ms | 139, 121, 126 | 106, 107, 105 |
+| | p99, ms (aim 130) | **177, 153, 152** | 118, 119, 117 |
+| | Cores a node (aim 0.33) | **0.57, 0.55, 0.56** | **0.39, 0.39, 0.39** |
+
+So both loads take 29% less processor time at the median, but the first one's p99 is no better.
+Both had `--node-option=-XX:ActiveProcessorCount=2`. The first had heaps of 3 GiB and `--warm-up 40 --seconds 30`, and the second `--warm-up 30`.
+
 ## Thirty machines, and 516
 
 `bench chain --load peak --run`, with three replicas, on two-core virtual machines. The 30 ran 44927156, or 3210b2f5 where marked †. A bare durable relay's p99 there was 482 to 496 ms.
