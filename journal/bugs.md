@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [README](../README.md#known-issues) lists those that are open.
+Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [known issues](../docs/known-issues.md) are those that are open.
 
 - [A POST answered 200 with references that did not work](bug-post-gave-references-that-did-not-work.md)
 - [A POST that curl or Java sent again ran twice](bug-post-is-sent-twice.md)

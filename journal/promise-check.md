@@ -108,8 +108,8 @@ lost, repeated or reordered, or a false answer.** One record and one of the know
 The check also found a hang in the audit, which is fixed. Three more runs [failed through faults of the harness](#failed-through-the-harness).
 
 "Held" means only that these runs saw no violation. Each scenario ran on one seed, and those that repeat their faults did so for 75 s, so a rare failure would be missed.
-Directed probes of earlier commits found broken promises that such records had missed. The [list of bugs](bugs.md) has those, and the README's
-[known issues](../README.md#known-issues) have the ones that are still open. They break some of the promises below in cases that no run here aimed at.
+Directed probes of earlier commits found broken promises that such records had missed. The [list of bugs](bugs.md) has those, and the
+[known issues](../docs/known-issues.md) have the ones that are still open. They break some of the promises below in cases that no run here aimed at.
 
 ### What was run
 

@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Each was found by reading, or seen once and not explained. None has a test. Those that have one are the README's [known issues](../README.md#known-issues).
+Each was found by reading, or seen once and not explained. None has a test. Those that have one are the [known issues](../docs/known-issues.md).
 
 ## Security
 
