@@ -139,7 +139,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 |---|---|
 | [Simulated world](simulated-world.md) | The production code in one thread, under a seed |
 | [Oracle](oracle.md) | A checker that knows only what programs did and saw |
-| [Bugs](bugs.md) | One page for each, with its cause, its fix and its cost |
+| [Bugs](bugs/README.md) | One page for each, with its cause, its fix and its cost |
 | [Suspected bugs](suspected-bugs.md) | What was only read or seen once, and has no test |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
 | [Mutation testing](mutation-testing.md) | What the tests of the kernel and of Raft would have noticed |

@@ -66,7 +66,7 @@ Now they free nothing first, and check after one renewal. A further command may 
 
 | Left | Why the command cannot free it |
 |---|---|
-| The entry of a [broken promise](bug-promise-broken-for-one-holder.md), if the last survey listed that very entry | Its holder's calls still waited. The command now says how many there are. |
+| The entry of a [broken promise](bugs/promise-broken-for-one-holder.md), if the last survey listed that very entry | Its holder's calls still waited. The command now says how many there are. |
 | A row that led to an object, or marked a stranded position | Something still named it at the last survey. |
 
 Both are bounded by what existed at the loss. An entry could free itself if the end of its path sent a receipt. I did not build that: a path can also end at a lost place with calls beyond it, so the survey

@@ -117,8 +117,8 @@ After these fixes, c31c135b passed 24,000 fresh seeds from 45000000 on, and 2,50
 | 60006924 | A new kernel asks for an override | One founder joined while the other two could not hear each other, and then its log was damaged. They forgot that it had told them [it had no history](rejoin-gate.md#the-founding). `GateTest` has it. |
 | 10001815, with `--moves` | A call overtook one that was lost with an abandoned kernel | The oracle was wrong. A vat renewed a reference, and was then given a second copy that followed the same lost call. The kernel saw that the vat was behind all of that already. The oracle kept only one missing call for each reference, so it could not tell that call from a new one. It now keeps them all. |
 | 60055031 | A kernel never served again, since a peer had frames that it did not remember | A bug: a follower [released the packets of an undone batch](running-ahead.md#taking-a-stored-batch-back) when the kernel that it needed was retired. `FollowerFinalityTest` has it. |
-| 60062731 | A kernel "recovered rows that no leader had" | The check read only a million rows of a space, and now says so. The kernel had 4.3 million rows after [a storm of frames](bug-frame-storm-during-a-merge.md). |
-| 70040974, 70065386 | A new kernel asks for an override | All three members of a kernel that was added with a new node count as empty or damaged, after a corrupt log. They were not traced, but [that state now opens the gate](bug-damage-beside-an-empty-disk.md). They were the only failures in 100,000 seeds at 30875130. |
+| 60062731 | A kernel "recovered rows that no leader had" | The check read only a million rows of a space, and now says so. The kernel had 4.3 million rows after [a storm of frames](bugs/frame-storm-during-a-merge.md). |
+| 70040974, 70065386 | A new kernel asks for an override | All three members of a kernel that was added with a new node count as empty or damaged, after a corrupt log. They were not traced, but [that state now opens the gate](bugs/damage-beside-an-empty-disk.md). They were the only failures in 100,000 seeds at 30875130. |
 | 63001523, with `--gathered` | A kernel served, but its replicas never finished moving | A bug. Its leader shared a vote with its replacement when the plan changed, so that no voter was wanted. It waited for a wanted successor, and none can be promoted until it has left. It now hands over to any voter. `AbsentMemberTest` has it. |
 | 7028234, with `--moves` | A seam was left at rest | It was found on an earlier build. There, the [fix for 10028699](moving-vats.md#when-a-kernel-is-abandoned) ends it: lost weight was taken off ahead of a splice. |
 

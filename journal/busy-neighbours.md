@@ -1,7 +1,7 @@
 # A busy vat and its neighbours
 
-**The problem.** Five queues were shared by all of a kernel's vats, and went in order: the [budget for grants](bug-long-inbox-held-back-all-links.md), [a link's backlog, the alarms and the directory](bug-floods-in-shared-queues.md),
-and [what a move waits for](bug-move-settles-behind-a-relayed-frame.md). In each, one vat could make the others wait for seconds or minutes. Each had a test that was expected to fail.
+**The problem.** Five queues were shared by all of a kernel's vats, and went in order: the [budget for grants](bugs/long-inbox-held-back-all-links.md), [a link's backlog, the alarms and the directory](bugs/floods-in-shared-queues.md),
+and [what a move waits for](bugs/move-settles-behind-a-relayed-frame.md). In each, one vat could make the others wait for seconds or minutes. Each had a test that was expected to fail.
 
 ## Where a slow vat's backlog waits
 
@@ -13,7 +13,7 @@ The plan was to keep it with its senders: a receiver would name the targets that
 | Hold a link back only while it has nothing else | Not built. A busy link always has something else, and on a quiet one the first other call would wait for the whole backlog to cross. |
 | **Count only the mail that a vat will read within a quarter of a second** | Chosen. The backlog gathers in the slow vat's inbox. |
 
-The last was [rejected once](bug-long-inbox-held-back-all-links.md), because a kernel that is short of time [must not go on taking frames in](working-off-a-backlog.md). But the inbox is the one queue that is the vat's own, and it is on disk like the outbox. Calls behind
+The last was [rejected once](bugs/long-inbox-held-back-all-links.md), because a kernel that is short of time [must not go on taking frames in](working-off-a-backlog.md). But the inbox is the one queue that is the vat's own, and it is on disk like the outbox. Calls behind
 a promise or a parked turn already gather in the same way. Each vat still counts for up to 256 calls, and a quick one for more, so a kernel that is behind as a whole still holds its links back. The window still slows the sources.
 
 **Cost.** The slow vat's kernel stores the backlog, and spends time on taking it in. A move of that vat has more to hand over while it is stopped.

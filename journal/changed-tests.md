@@ -224,7 +224,7 @@ No seed count or fault rate was lowered, and the saved format-1 data is untouche
 
 ## The browser's second copy
 
-Someone who did not write the replacement read both forms and ran the new one. [The bug](bug-unsteady-browser-test.md) has the runs.
+Someone who did not write the replacement read both forms and ran the new one. [The bug](bugs/unsteady-browser-test.md) has the runs.
 
 | Change | Evidence | Verdict |
 |---|---|---|
@@ -236,7 +236,7 @@ Someone who did not make these changes read both forms and ran the new ones.
 
 | Change | Evidence | Verdict |
 |---|---|---|
-| `SavedCluster.skip` lets a month elapse, where it jumped the wall clock | Its tests demand that a release's timers fire and its keys and sessions expire. A jump [must no longer expire a key](bug-wrong-clock-expired-keys.md). The wall clock moves as far as before, and no assertion changed. `ClocksTest` covers jumps | The test was wrong. As strict |
+| `SavedCluster.skip` lets a month elapse, where it jumped the wall clock | Its tests demand that a release's timers fire and its keys and sessions expire. A jump [must no longer expire a key](bugs/wrong-clock-expired-keys.md). The wall clock moves as far as before, and no assertion changed. `ClocksTest` covers jumps | The test was wrong. As strict |
 | The sample `Cut` in `FormatsTest` has a version, and its `Watcher` is sole | The older forms are still read, each with a test | As strict |
 
 ## Changes that came with shared values and short leases
@@ -355,7 +355,7 @@ Someone who did not make the first three changes read both forms and ran the new
 | `SleepingObjectsTest`'s random chains also change an initializer's value | Four faults were planted in the upgrade check. Both forms caught three, in as many seeds. Only the new one caught a changed first value, in one seed of eight | The old form avoided the bug. Stricter |
 | `Versions` can run a program unchecked | Only new tests ask for that | As strict |
 | `SavedValuesTest` expects the most negative delay to give the deadline 0, not the turn's time | The turn's time made overdue timers tie, against the promise of their order. The value is still exact. On a real node, timers at `Instant.MIN`, three days ago and a second ago fired in that order | The test was wrong. As strict |
-| `VersionsTest` no longer demands that a release's object is parked for an unknown field beside an empty table of another name | That [parked objects under an unchanged jar](bug-stricter-checks-hit-old-programs.md). An object that lists its tables must still be parked | The test was wrong for a release's objects. The checker's own change |
+| `VersionsTest` no longer demands that a release's object is parked for an unknown field beside an empty table of another name | That [parked objects under an unchanged jar](bugs/stricter-checks-hit-old-programs.md). An object that lists its tables must still be parked | The test was wrong for a release's objects. The checker's own change |
 
 ## Long paths, many references and accusations
 
@@ -370,7 +370,7 @@ Someone who did not make these changes read both forms and ran the new ones.
 
 ## Reproductions that were adapted
 
-The programs and scripts that first showed the [bugs](bugs.md) were run again after the fixes. These needed a change beyond a renamed class.
+The programs and scripts that first showed the [bugs](bugs/README.md) were run again after the fixes. These needed a change beyond a renamed class.
 
 | Reproduction | Change | Why |
 |---|---|---|
@@ -529,7 +529,7 @@ The two cases of clocks in `FirstValuesTest` moved to `TimelessCodeTest`, where 
 `AuthorityTest` no longer compares `Tls.clusterId`, which only that test called and which is gone. `SlowDiskTest` and `SlowDataFolderTest` give the delay to `RealDisk`, and assert the same.
 ## Previews of references
 
-They [are gone](bug-preview-outlived-its-sender.md), and with them the case of `PreviewsTest` in which one held requests back. `SpreadTest`'s case of a reference whose leader is lost has a new name, and the same checks.
+They [are gone](bugs/preview-outlived-its-sender.md), and with them the case of `PreviewsTest` in which one held requests back. `SpreadTest`'s case of a reference whose leader is lost has a new name, and the same checks.
 
 ## Random runs that asked for more than is promised
 

@@ -59,7 +59,7 @@ the node's.
 
 Futures must complete in order, and a callback must be able to wait for another future. One thread gives the first and
 deadlocks on the second. A thread for each callback gives the second and loses the first. A `ForkJoinPool` of one gives both,
-because `CompletableFuture.join` tells the pool, and [another thread can take over](bug-full-queue-reorders-callbacks.md).
+because `CompletableFuture.join` tells the pool, and [another thread can take over](bugs/full-queue-reorders-callbacks.md).
 
 ## Cost
 

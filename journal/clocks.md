@@ -95,7 +95,7 @@ That verdict put running alone above a right answer. Waiting is better, and most
   and nobody does once the peers are known to be silent.
 
 `Fault.WRONG_CLOCK` used to reset a single replica's wrong clock at each restart. It no longer does. Seven cases of `ClocksTest` failed before these changes.
-The later start of a client moved `SurgeTest`'s one seed past its [chancy bound](bug-window-opens-ahead-of-its-credits.md) of 1,500 queued calls, to 1,609. Of 24 seeds, 6 exceeded that bound before, the worst with 1,823, and 4 after, the worst with 2,511.
+The later start of a client moved `SurgeTest`'s one seed past its [chancy bound](bugs/window-opens-ahead-of-its-credits.md) of 1,500 queued calls, to 1,609. Of 24 seeds, 6 exceeded that bound before, the worst with 1,823, and 4 after, the worst with 2,511.
 
 **What that left.** A connection can outlast the sleep, as that of a client on the same machine does, or an idle WebSocket. Its calls see the stale time until the next round. Only asking a peer for each call would show that, which adds a round trip between regions
 where a region has one node. And a machine that wakes with no peer in reach sees just what one that is cut off sees, and that one must go on.

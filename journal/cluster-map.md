@@ -58,7 +58,7 @@ first start. Both are outside the guarantees, and the manual says so.
 Random moves under load also found one that stalled, in 1 of 200 seeds. A learner is a spare follower, and those were sent one packet every 50 ms unless much had
 gathered, so a steady stream of middling entries could keep it behind for ever. Now a full packet is followed by the next at the ordinary pace. That seed was not kept, so
 `FailoverTest` pins the lag, which fell from 127 entries to 60. Sending all that had gathered in one burst was tried first. Under loss and reordering a follower then
-never caught up in one of `MembersTest`'s cases, since it [dropped what came early](bug-follower-never-caught-up.md).
+never caught up in one of `MembersTest`'s cases, since it [dropped what came early](bugs/follower-never-caught-up.md).
 
 Two more suspicions were at first only read. Both proved true.
 

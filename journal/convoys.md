@@ -5,7 +5,7 @@ A hop's address is unknown until the one before has run. An argument therefore e
 
 | Option | Verdict |
 |---|---|
-| Count every 300 bytes as one of a convoy's 64 messages | [Tried earlier](bug-bounds-that-stay-open.md): 4.6 moves. But the call that overfills a convoy still follows it, so one large argument at the end of a small chain rides all the way. |
+| Count every 300 bytes as one of a convoy's 64 messages | [Tried earlier](bugs/bounds-that-stay-open.md): 4.6 moves. But the call that overfills a convoy still follows it, so one large argument at the end of a small chain rides all the way. |
 | Have the sender mark the call before a large one | Not built. A client's calls can come in separate requests. |
 | **Let a place halt when a call comes that is too large for the hops ahead** | Chosen. A message may ride behind three others, or behind as many as keep its extra bytes under 16 KiB. |
 

@@ -5,7 +5,7 @@ There are five kinds, and each has its own answer. The first three were chosen b
 **Promises resolved to each other.** A frame's `via` finds these. Only places that a program can name are listed, since every
 cycle is closed by a program resolving to something that it holds. If a cycle has no watcher, no frame would ever go round
 it, and its places would hold each other for ever. So a place that is resolved to a promise sends a
-probe, unless that promise is [known to be younger](bug-probes-trailed-a-loop.md).
+probe, unless that promise is [known to be younger](bugs/probes-trailed-a-loop.md).
 
 `via` grows with the path. Cutting it off at 128 names was the first plan. It would have quietly broken "resolution first" on
 longer paths, so there is a limit with an error instead: 4,096.

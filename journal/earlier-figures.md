@@ -90,7 +90,7 @@ The capacity in `overload surge` is a fifth or more below the first release's.
 
 ## Against the second release
 
-Three runs each, in turn, with nothing else on a 32-core AMD EPYC machine. Commit 6116c762 has nearly all of the [fixes](bugs.md).
+Three runs each, in turn, with nothing else on a 32-core AMD EPYC machine. Commit 6116c762 has nearly all of the [fixes](bugs/README.md).
 
 | `./vatline bench` | Figure | cedfcb98 | 6116c762 |
 |---|---|---|---|

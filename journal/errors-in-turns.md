@@ -41,7 +41,7 @@ What is left:
 - The JDK can overflow while it only calls itself, as in hashing nested lists, just as it first initializes a class. `BrokenClasses`
   then ends the node when a turn meets that class. Ending it at the overflow would let one message end every node.
 - A method that ran earlier in the turn, and runs again under a deep JDK recursion, is not probed again. If it then takes a branch for
-  the first time in the process, its call site can break as above. That turn is undone, and the program then [gets new classes](bug-a-broken-call-site-stayed-broken.md).
+  the first time in the process, its call site can break as above. That turn is undone, and the program then [gets new classes](bugs/a-broken-call-site-stayed-broken.md).
 
 `OverflowTest` sweeps 25 operations in a new JVM, for deployed and class-path code. With the probe taken out it fails in all three ways.
 Random runs now overflow in reads, throw errors while values are written, and have the kernel's reads throw (`Mishaps`). Of 200 seeds, 31 fail

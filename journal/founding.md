@@ -1,7 +1,7 @@
 # Only an operator founds a cluster
 
-**Problem.** Founders that all started on empty folders founded a new, empty cluster, which looked healthy and confirmed calls. [Spares](bug-empty-folders-founded-a-new-cluster.md) outside the data folder
-narrowed that, and bred [a second bug](bug-founders-without-spares.md). A test that wiped whole machines still failed, and had to: such machines have exactly the inputs of their first start.
+**Problem.** Founders that all started on empty folders founded a new, empty cluster, which looked healthy and confirmed calls. [Spares](bugs/empty-folders-founded-a-new-cluster.md) outside the data folder
+narrowed that, and bred [a second bug](bugs/founders-without-spares.md). A test that wiped whole machines still failed, and had to: such machines have exactly the inputs of their first start.
 
 | Option | Verdict |
 |---|---|

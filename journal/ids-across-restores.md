@@ -1,6 +1,6 @@
 # Ids that leave the cluster
 
-**The problem.** Two restores of one backup [gave out the same ids](bug-two-restores-repeat-ids.md), and so did folders that went back unnoticed. A consumer that drops repeats by id then drops new work. Such clusters share
+**The problem.** Two restores of one backup [gave out the same ids](bugs/two-restores-repeat-ids.md), and so did folders that went back unnoticed. A consumer that drops repeats by id then drops new work. Such clusters share
 nothing, so only chance can keep them apart, and a `long` has no bits to spare for that.
 
 **Chosen.** A kernel draws 64 random bits whenever it is opened. Every restore, override and return to old folders opens it, so none of them needs a rule of its own, and the kernel stores nothing.

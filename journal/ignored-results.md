@@ -36,6 +36,6 @@ answers, and nobody would hear of the failure. So such an entry says that its ca
 **Only the collector knows** that Java has ignored a result. Listing after a delay instead would let an operator retry a call whose caller then reads
 "threw". An idle process may never collect, so the client asks for a collection when a failure has gone unseen for a second without one.
 
-A vat that is ended while it only awaits a result has no place to send `Unseen` to. [Its answer is marked](bug-ended-vats-failure-unlisted.md) instead.
+A vat that is ended while it only awaits a result has no place to send `Unseen` to. [Its answer is marked](bugs/ended-vats-failure-unlisted.md) instead.
 
 `IgnoredResultsTest` lets 200 results go at random moments, over four paths and a failover, and demands that exactly the unseen ones are listed, once each.

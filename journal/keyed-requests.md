@@ -3,8 +3,8 @@
 ## The problem
 
 `once` sent its request at once, unresolved promises and all. Two processes know one object by different promises, so the session could not tell whether a repeat was the same request until those had settled.
-Nor could a fence order later calls behind a first call that still waited on a dead process's promise. The session grew a waiting comparison, and [stand-ins](bug-call-overtook-a-repeat.md) to queue later calls. Those bred
-[three](bug-fork-overtook-a-stand-in.md) [more](bug-stand-in-dropped-a-grant.md) [bugs](bug-stand-in-waits-for-a-dead-reader.md), and five tests were still expected to fail:
+Nor could a fence order later calls behind a first call that still waited on a dead process's promise. The session grew a waiting comparison, and [stand-ins](bugs/call-overtook-a-repeat.md) to queue later calls. Those bred
+[three](bugs/fork-overtook-a-stand-in.md) [more](bugs/stand-in-dropped-a-grant.md) [bugs](bugs/stand-in-waits-for-a-dead-reader.md), and five tests were still expected to fail:
 
 - A vat that was given the object could overtake the first call, and so could the client in a session with no name.
 - `saved()` completed for a request that never ran.

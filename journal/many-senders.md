@@ -5,7 +5,7 @@ Nobody knows before a turn whether it will send, and a worker looks just like th
 
 | Option | Verdict |
 |---|---|
-| New objects inherit their maker's debt | [Tried earlier](bug-bounds-that-stay-open.md). It misses a maker that sends nothing, and many old objects that each send once. |
+| New objects inherit their maker's debt | [Tried earlier](bugs/bounds-that-stay-open.md). It misses a maker that sends nothing, and many old objects that each send once. |
 | Undo a turn that sends on an indebted connection, and run it again later | Not built. Each such turn runs twice, and each waiting worker polls, unless connections get queues of their own, which moves and surveys must then know. |
 | **Pause the whole vat after such a turn, but only near the hard cap** | Chosen. No order can change, since everything waits. Nothing is stored but the alarm that a vat already has while its program loads. |
 

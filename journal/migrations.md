@@ -1,7 +1,7 @@
 # Migrations
 
 **The problem.** Twenty kernel files worked out a row's age from the bytes that were left in it. Chunks of format 2, a search of old rows and a first count of sizes all ran inside the serving kernel,
-where every feature had to allow for them. Rows in flight had [already been missed](bug-released-rows-in-flight.md) once. A table could not get new keys at all, and two releases cannot serve together if each guesses.
+where every feature had to allow for them. Rows in flight had [already been missed](bugs/released-rows-in-flight.md) once. A table could not get new keys at all, and two releases cannot serve together if each guesses.
 
 **The decision.** `node/migration` has a numbered list of steps. A kernel's leader runs those that its rows lack, and only then opens the kernel. One row holds the number reached and a position, and commits with each step.
 

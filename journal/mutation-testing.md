@@ -86,7 +86,7 @@ The second row showed that **the named test of lingering passed with that wait t
 already waiting when the copy came, so the vat never saw it unresolved. The test now holds the watch back. A named test of a race should
 be run with its rule removed, again after each change to the protocol.
 
-Most of the other survivors are boundaries, pacing and crowding, or change only cost. Two more [have tests now](bug-resolution-first-and-plain-values.md). One is not tested, and not proved
+Most of the other survivors are boundaries, pacing and crowding, or change only cost. Two more [have tests now](bugs/resolution-first-and-plain-values.md). One is not tested, and not proved
 harmless: a release or a watch for something that its home has lost is counted as an anomaly.
 
 ## The Raft core

@@ -92,7 +92,7 @@ A vat that was ever on a lost kernel is affected for good, so that alone would m
 that a survivor then sends to a surviving object may be stranded, but not refused as if its object were lost.
 
 `sim --abandon` keeps programs and moves going through one or two losses, freezes routes both ways before each, adds a node after the repairs, and makes and ends vats under a few names.
-It found four bugs in its first 8,000 runs, and two faults of the harness. [A fifth](bug-abandon-during-a-merge.md) is open.
+It found four bugs in its first 8,000 runs, and two faults of the harness. [A fifth](bugs/abandon-during-a-merge.md) is open.
 
 ## Two levels
 

@@ -1,6 +1,6 @@
 # Showing a reference before its commit
 
-**The problem.** To end [a wrong answer](bug-preview-outlived-its-sender.md), references were no longer previewed. Under `spread`, that added 80 ms to every chain that ends in one, and about 65 to the call after it.
+**The problem.** To end [a wrong answer](bugs/preview-outlived-its-sender.md), references were no longer previewed. Under `spread`, that added 80 ms to every chain that ends in one, and about 65 to the call after it.
 
 **The rule.** Whatever a program does with a previewed reference must end as if it had done it with the promise.
 

@@ -84,7 +84,7 @@ Its 13 records, of 179,351 requests, 301,306 deliveries and 91 faults and change
 | 75a445be | The first release's folders and backup. A storm under `spread` with `run_ahead`. Two regions abandoned in turn, and a restore. `init` raced, interrupted and repeated. A node that refuses its old folder after the others have started. The checker's own test |
 | c9c3813b | A storm under `spread` without `run_ahead`. Lost writes after an early release, with it. Backups among moves. All three releases' tutorials |
 
-Of the 134 cases of known bugs, 130 passed on those commits, and three were not run: two on slow links and one on large POSTs. The other shows a [contradicted kernel that stays down](bug-a-contradicted-kernel-stays-down.md), which is now stated behaviour.
+Of the 134 cases of known bugs, 130 passed on those commits, and three were not run: two on slow links and one on large POSTs. The other shows a [contradicted kernel that stays down](bugs/a-contradicted-kernel-stays-down.md), which is now stated behaviour.
 Three passed only after this check changed them, and a second reader found the first two as strict. The third no longer meets [clocks that jump in turn](clocks.md#clocks-that-jump-in-turn), which now have tests of their own:
 
 | Case | Change |
@@ -98,7 +98,7 @@ In 60 runs either region was lost while a closed kernel moved between them, and 
 
 Reading found one wrong answer, which is fixed. If an earlier release had accepted a swap of two parameters and rolled it back, and the program's shard was then abandoned, the swap was accepted again.
 The [changed tests](changed-tests.md) of founding, restores, clocks, closed kernels, migrations, running ahead and decisions were as strict as before, or assert what the guarantees now state.
-No test remained of a move in which exactly two replicas land on wrong folders. A new one [found a bug](bug-two-replicas-had-no-way-back.md).
+No test remained of a move in which exactly two replicas land on wrong folders. A new one [found a bug](bugs/two-replicas-had-no-way-back.md).
 
 ## For the third release
 
@@ -108,7 +108,7 @@ lost, repeated or reordered, or a false answer.** One record and one of the know
 The check also found a hang in the audit, which is fixed. Three more runs [failed through faults of the harness](#failed-through-the-harness).
 
 "Held" means only that these runs saw no violation. Each scenario ran on one seed, and those that repeat their faults did so for 75 s, so a rare failure would be missed.
-Directed probes of earlier commits found broken promises that such records had missed. The [list of bugs](bugs.md) has those, and the
+Directed probes of earlier commits found broken promises that such records had missed. The [list of bugs](bugs/README.md) has those, and the
 [known issues](../docs/known-issues.md) have the ones that are still open. They break some of the promises below in cases that no run here aimed at.
 
 ### What was run
@@ -151,9 +151,9 @@ The audit's `backlog` and `clocks` settings and the repository's own tests were 
 
 | Promise | What happened |
 |---|---|
-| With one node dead, the others can restart with no override | Twice, kernels waited for `override` although two intact replicas were up. Each time, a node had been killed, and restarted just after another froze. The overrides lost nothing. See [the bug](bug-second-failure-needs-an-operator.md). |
-| A saved send is never lost, and `override` resumes service | Two of a region's three disks were lost while the third lacked a confirmed deposit. After the `override` that `status` advises, two kernels stayed down, because a peer had seen the commits that they gave up. The manual admits such a loss, which the brief does not. See [the bug](bug-a-contradicted-kernel-stays-down.md). |
-| The audit ends with a verdict | At 82ed12e5 it waited for a drained node that had already exited, because a thread of another node now had that process id. The code was the same at 4f5e5211, and b830903d fixes it. No run here repeated the reuse of an id. See [the bug](bug-waited-for-a-reused-process-id.md). |
+| With one node dead, the others can restart with no override | Twice, kernels waited for `override` although two intact replicas were up. Each time, a node had been killed, and restarted just after another froze. The overrides lost nothing. See [the bug](bugs/second-failure-needs-an-operator.md). |
+| A saved send is never lost, and `override` resumes service | Two of a region's three disks were lost while the third lacked a confirmed deposit. After the `override` that `status` advises, two kernels stayed down, because a peer had seen the commits that they gave up. The manual admits such a loss, which the brief does not. See [the bug](bugs/a-contradicted-kernel-stays-down.md). |
+| The audit ends with a verdict | At 82ed12e5 it waited for a drained node that had already exited, because a thread of another node now had that process id. The code was the same at 4f5e5211, and b830903d fixes it. No run here repeated the reuse of an id. See [the bug](bugs/waited-for-a-reused-process-id.md). |
 
 ### Failed through the harness
 

@@ -12,7 +12,7 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 |---|---|---|
 | Call | the target's home | A message, or a chain of them, and what to do with the outcome. |
 | Count | the home | Adds to or subtracts from a reference count. |
-| Watch | a promise's home, and onward | Subscribes a kernel. Whoever passes a promise sends this for the recipient, whose calls [do not wait for it](bug-waits-for-a-region-that-is-cut-off.md). |
+| Watch | a promise's home, and onward | Subscribes a kernel. Whoever passes a promise sends this for the recipient, whose calls [do not wait for it](bugs/waits-for-a-region-that-is-cut-off.md). |
 | Resolved | the subscriber, directly | The final outcome. |
 | Close | a promise's home, and onward | A holder is done with the old path. |
 | Splice | the resolved object's home | Holds a holder's direct frames until its calls on the old path have arrived. |
@@ -20,8 +20,8 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 | Unseen | a result's home, and onward | Its maker gives up its count without a look, so a failure is listed for the operator, or kept. |
 | Verdict | where a call failed | Its maker has looked at last, or let the result go. |
 | Stranded, Renew | a frame's sender; the home | See [lost kernels](../docs/protocol.md#lost-kernels). |
-| Debit, Debited | a call's source; where the call waits | An answer has come for a waiting call, and [counts against its connection](bug-late-answers-uncounted.md). |
-| Inquiry, Retired | a promise's home; the asker | Which promises of a long `via` nobody holds any more, so that they can be [left out](bug-paths-of-promises-that-nobody-holds.md). |
+| Debit, Debited | a call's source; where the call waits | An answer has come for a waiting call, and [counts against its connection](bugs/late-answers-uncounted.md). |
+| Inquiry, Retired | a promise's home; the asker | Which promises of a long `via` nobody holds any more, so that they can be [left out](bugs/paths-of-promises-that-nobody-holds.md). |
 | Credit | a call's source | The call is no longer under way. It also says whether its receiver is behind, which gives the source a [window](../docs/overload.md#one-window-slows-a-source). |
 
 Counts, closes, credits, Unseen frames and acknowledgments are lazy: they wait up to 100 ms for other traffic to ride on, and an acknowledgment of

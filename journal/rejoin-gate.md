@@ -115,7 +115,7 @@ The world's fault schedule does not avoid the case, and seed 60006924 met it in 
 
 That founder could only join because the others were at their gates, and there they had heard it say that it had no term. Its later, damaged answer replaced that one.
 Now the earlier answer stands, since the first election needs the asker too. That is as safe as losing the later packet. If both of the others
-missed that answer, or have restarted since, [a file beside the log](bug-damaged-founder-looked-old.md) shows the same.
+missed that answer, or have restarted since, [a file beside the log](bugs/damaged-founder-looked-old.md) shows the same.
 
 ## A lone founder
 
@@ -166,7 +166,7 @@ The last row is as it should be: with peers, the gate makes a shortened log harm
 
 ## All the rules
 
-An old disk looks like any other, so every restart is suspect. The [manual](../docs/storage.md#the-gate) has the rule, and [one entry](bug-gate-holes-during-moves.md) the reasons. Before a replica takes part:
+An old disk looks like any other, so every restart is suspect. The [manual](../docs/storage.md#the-gate) has the rule, and [one entry](bugs/gate-holes-during-moves.md) the reasons. Before a replica takes part:
 
 1. It asks every other voter and learner what it has on disk. If one is empty and no leader is confirmed, it also asks every member that the cluster
    map names, coming or leaving, and then does not wait for a former voter that the map shows as removed.

@@ -53,7 +53,7 @@ Nine processes on one busy machine ran `chaos` with 30 jobs and a move each seco
 ## Left
 
 - From the hand-over to the end, the two kernels can only be abandoned together, since neither has a whole state. That takes seconds unless a third kernel is silent. The retiring
-  kernel [moves to its heir's nodes](bug-lost-retiring-kernel-took-its-heir.md) first, so that no loss parts them.
+  kernel [moves to its heir's nodes](bugs/lost-retiring-kernel-took-its-heir.md) first, so that no loss parts them.
 - One kernel merges at a time, and no kernel is added or backed up meanwhile.
 - A vat whose birth kernel was abandoned cannot move, so its kernel cannot be retired.
 - Sessions and promises pause while their rows are sent. That was not measured with millions of them.

@@ -1,7 +1,7 @@
 # Running ahead waits for the map, and is off by default
 
 **The problem.** Kernel A's leader sends a batch to kernel N [early](running-ahead.md), and dies before storing it. A's next leader runs the turn again, with other effects. A is then lost and
-abandoned before N has heard, so N takes the batch as final. Both runs have effects. A [testament](bug-taken-back-batch-of-an-abandoned-kernel.md) at the keepers mended that only if
+abandoned before N has heard, so N takes the batch as final. Both runs have effects. A [testament](bugs/taken-back-batch-of-an-abandoned-kernel.md) at the keepers mended that only if
 A's new leader reached them, since it did not wait for their answer.
 
 ## No rule gives both
@@ -52,4 +52,4 @@ No random run had combined `spread` with `abandon`, since spread kernels outlive
 and one usual run in 221 does too. Each packet's sending and early arrival leave a mark in the rows. A run fails if a kernel keeps an arrival whose sending was taken back, even if no program noticed.
 
 With the leader that did not wait, 13 of the first 60 seeds failed: ten on that check, two on a batch that was both final and dead, and one on a promise that settled in two ways. With the wait, none did.
-Another 400 found a fault of the harness, which named too few kernels when one was moving, and [a bug in previews](bug-preview-outlived-its-sender.md). That may also have been the thirteenth.
+Another 400 found a fault of the harness, which named too few kernels when one was moving, and [a bug in previews](bugs/preview-outlived-its-sender.md). That may also have been the thirteenth.

@@ -126,7 +126,7 @@ election, and the others were not traced. Thirteen more such faults on a quieter
 
 - **Trouble spreads.** If a leader is lost with batches that only its neighbours saw, they wait for its successor, and soon their whole region does. If that kernel loses a second
   replica in the same second, they wait until one is back. `status` names the kernel that they wait for.
-- **An abandoned kernel's last batches count as final**, since nobody can say, and they may have been acted on. They are undone only if [a survivor's batch that caused them is dead](bug-effect-outlived-its-cause.md).
-  They are also undone if [a later leader of that kernel told the map](bug-taken-back-batch-of-an-abandoned-kernel.md) that it had taken them back. An override that loses commits can undo what neighbours had made final.
+- **An abandoned kernel's last batches count as final**, since nobody can say, and they may have been acted on. They are undone only if [a survivor's batch that caused them is dead](bugs/effect-outlived-its-cause.md).
+  They are also undone if [a later leader of that kernel told the map](bugs/taken-back-batch-of-an-abandoned-kernel.md) that it had taken them back. An override that loses commits can undo what neighbours had made final.
 - A program's log can show lines from a turn that was undone, as it can after any change of leader.
 - It has not run with hundreds of kernels in a region, where more of them can be the slowest.

@@ -5,7 +5,7 @@
 **Chosen.** A list of classes: the JDK's plain collections and their subclasses that override nothing, its immutable ones, Guava's immutable ones, and what Kotlin's `emptyList` and `buildList` give. The list applies to what is
 behind any views and wrappers. A first trial refused only libraries' classes, and only on the outside. That missed `Collections.unmodifiableMap(libraryMap)`, and the JDK's own bounded deque.
 
-**Why the JDK's private fields are still read.** The list was meant to end [that](bug-check-for-views-emptied-a-constant.md), and cannot.
+**Why the JDK's private fields are still read.** The list was meant to end [that](bugs/check-for-views-emptied-a-constant.md), and cannot.
 
 | Case | Why its class says too little |
 |---|---|

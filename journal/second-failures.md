@@ -11,7 +11,7 @@ So the evidence must join every commit, or the wait must stay.
 | Option | Verdict |
 |---|---|
 | Assume that disks never go back | One old disk would lose commits. |
-| A silent voter keeps its vote | Every reboot beside a dead node would wait, [for hours instead of seconds](bug-second-failure-needs-an-operator.md). |
+| A silent voter keeps its vote | Every reboot beside a dead node would wait, [for hours instead of seconds](bugs/second-failure-needs-an-operator.md). |
 | **A note in the machine's memory** | Built, and [removed](#why-notes-were-removed). It joins every commit, for a store of about 50 bytes at each sync and no system call. It covers all restarts of a process. |
 | **A permit from the keepers** | Chosen. It costs one commit of the map, and only after a second failure. |
 | Voters save on disk which processes they let in | Not needed. A peer that has forgotten just does not vouch, so its own note in memory will do. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A name's shard says which kernel has its session. Nothing told the shard of an expiry, so each name [kept a row and its first kernel](bug-session-names-are-never-freed.md) for ever.
+A name's shard says which kernel has its session. Nothing told the shard of an expiry, so each name [kept a row and its first kernel](bugs/session-names-are-never-freed.md) for ever.
 Just telling it is unsafe. A process asks for the kernel and attaches later. If the name is freed in between, a second process opens it elsewhere, and each runs the same key once.
 
 ## Options

@@ -1,8 +1,8 @@
 # A step that cannot read a result
 
 **The problem.** A promise's value does not say who wrote it. One that a step cannot read may be a caller's mistake, or what another version meant. Failing the step loses the rest of work that has taken effect, and
-parking it let any caller stop the object. Four fixes in a row guessed between the two ([1](bug-wrong-type-parks-an-object.md), [2](bug-results-lost-across-versions.md), [3](bug-step-that-waited-again.md),
-[4](bug-another-programs-new-constant.md)), and tests still showed [wrong guesses](bug-results-that-stay-misjudged.md) both ways.
+parking it let any caller stop the object. Four fixes in a row guessed between the two ([1](bugs/wrong-type-parks-an-object.md), [2](bugs/results-lost-across-versions.md), [3](bugs/step-that-waited-again.md),
+[4](bugs/another-programs-new-constant.md)), and tests still showed [wrong guesses](bugs/results-that-stay-misjudged.md) both ways.
 
 | Option | Verdict |
 |---|---|

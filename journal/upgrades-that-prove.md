@@ -36,7 +36,7 @@ It does not see a second call of a method that the constructor already called.
 
 ## First values
 
-Line numbers cannot tell `long n; A() { n = early; }` from `long n = early;` on the class's first line: the class files are the same. [Three](bug-stricter-checks-hit-old-programs.md) [earlier](bug-constructor-with-no-parameters.md) [fixes](bug-constructor-statements-ran.md)
+Line numbers cannot tell `long n; A() { n = early; }` from `long n = early;` on the class's first line: the class files are the same. [Three](bugs/stricter-checks-hit-old-programs.md) [earlier](bugs/constructor-with-no-parameters.md) [fixes](bugs/constructor-statements-ran.md)
 each narrowed the guess. Now the place does not matter. An assignment runs for an old object only if it would give the same at any time, and nothing changes it afterwards.
 
 The price is that `Instant since = now();` and `long limit = 2 * held;` need a migration, which they did not as initializers. Running every such assignment would keep those, and would give `opened = now()` in a constructor the day of the upgrade.
@@ -63,7 +63,7 @@ An earlier release may have stored a swap, so a rollback compares the two jars t
 
 ## What no longer runs
 
-Three pieces of code kept old programs running: one let [a static cache](bug-deployed-caches-no-longer-loaded.md) load, one guessed a first value that no check had seen, and one
-[ran a turn again](bug-move-parks-a-first-release-set.md) after searching a program's history for unsorted types. Such turns are now parked, and lose nothing.
+Three pieces of code kept old programs running: one let [a static cache](bugs/deployed-caches-no-longer-loaded.md) load, one guessed a first value that no check had seen, and one
+[ran a turn again](bugs/move-parks-a-first-release-set.md) after searching a program's history for unsorted types. Such turns are now parked, and lose nothing.
 
 **Tests.** `ParameterOrderTest`, `ConstructorWorkTest`, `FirstValuesTest`, `TimelessCodeTest`, `RegistryTest`, `UpgradeTest.resultsAndResolvers*`.

@@ -103,7 +103,7 @@ Only what can change counts, or two fields that start as `List.of()` would becom
 constructor may copy the list. Rows and messages need nothing: they are copied at the `put` or the call, so every turn sees the same. In three alternating runs
 of `TurnCost`, the turn with ten records took 3,171 to 3,263 ns, against 3,187 to 3,249 with the search left out, and allocated up to 176 bytes more.
 
-A view, such as `unmodifiableList(items)`, hides what is behind it. The turn that saves one [reads that from the view's own fields](bug-check-for-views-emptied-a-constant.md), and fails if it is in the object's fields too.
+A view, such as `unmodifiableList(items)`, hides what is behind it. The turn that saves one [reads that from the view's own fields](bugs/check-for-views-emptied-a-constant.md), and fails if it is in the object's fields too.
 
 Trying all this on a cluster found one more. A payment to oneself got one row twice, changed each copy and put both, and the debit vanished. That now fails the turn.
 

@@ -19,4 +19,4 @@ decrement in the close. The price is that the recipient of a *promise* does depe
 
 **Lingering without a fence.** An entry whose fence is empty when it is let go has nothing that could be overtaken, so it goes at
 once. Otherwise it waits for its link's *passed* mark. That mark is one number, so a link also
-[lists the frames that are stuck](bug-one-stuck-frame-stops-retirement.md).
+[lists the frames that are stuck](bugs/one-stuck-frame-stops-retirement.md).

@@ -62,7 +62,7 @@ public final class AbandonCommand implements Callable<Integer> {
     private boolean renews;
 
     // Ends KeyLost for new requests, which otherwise lasts a key's lifetime. Off, since a retry can then run twice.
-    // Turn it on once no caller is retrying. Its gain was not measured. See journal/bug-keys-after-abandon.md.
+    // Turn it on once no caller is retrying. Its gain was not measured. See journal/bugs/keys-after-abandon.md.
     @Option(
             names = "--forget-keys",
             description = "Also accept the idempotency keys and session names that the lost kernels may have had."

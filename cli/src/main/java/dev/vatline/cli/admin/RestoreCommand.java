@@ -61,7 +61,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     // Lets a spread cluster be restored without spreading it, as when a region is gone. Off, since the new cluster then
     // loses kernels with a region. Turn it on if that is accepted. Its gain was not measured. See
-    // journal/bug-restores-took-the-past-for-their-own.md.
+    // journal/bugs/restores-took-the-past-for-their-own.md.
     @Option(
             names = "--allow-region-placement",
             description = "Restore a cluster whose replicas were spread as one whose replicas are not.")

@@ -1,313 +1,0 @@
-# Bugs
-
-Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [known issues](../docs/known-issues.md) are those that are open.
-
-- [A POST answered 200 with references that did not work](bug-post-gave-references-that-did-not-work.md)
-- [A POST that curl or Java sent again ran twice](bug-post-is-sent-twice.md)
-- [A POST's answer was cut off after 60 s, although it was being read](bug-slow-answer-was-cut-off.md)
-- [A WebSocket that read slowly behind a buffer was cut](bug-slow-websocket-reader-is-cut.md)
-- [A blueprint's argument reached the wrong constructor](bug-wrong-constructor.md)
-- [A call between two healthy regions can wait for one that is cut off](bug-waits-for-a-region-that-is-cut-off.md)
-- [A call overtook earlier ones on a promise that `abandon` had broken](bug-promise-broken-for-one-holder.md)
-- [A call overtook the resolution that it came through, just after its object had been paced](bug-call-ahead-of-a-resolution-after-pacing.md)
-- [A call site that an overflow broke failed turns until a restart](bug-a-broken-call-site-stayed-broken.md)
-- [A call that a published object had run was reported as `NOT_RUN`](bug-redelivered-call-said-not-run.md)
-- [A call that was made after an override was dropped as a repeat](bug-calls-after-an-override-were-dropped.md)
-- [A call with a failed promise in its arguments does not reach a JavaScript object](bug-failed-argument-skips-javascript.md)
-- [A caller's promise of the wrong type parked an object for everyone](bug-wrong-type-parks-an-object.md)
-- [A change of `--reach` whose shard was lost left kernels with different reach](bug-reach-of-a-lost-shard.md)
-- [A change to a second copy of a row was dropped silently](bug-change-to-an-outdated-copy.md)
-- [A change to a table's key record lost its rows](bug-key-record-changes.md)
-- [A change whose program's shard was lost stayed half made](bug-staged-jar-of-a-lost-shard.md)
-- [A client hung for good when one call passed very many settled results](bug-many-results-hung-a-client.md)
-- [A client read its own promise as plain data](bug-clients-own-promise-had-no-type.md)
-- [A client's one-way call could be refused without a trace](bug-refused-one-way-call-unlisted.md)
-- [A client's own promise showed later changes to its value](bug-own-promise-shared-its-value.md)
-- [A client's trace depth stopped a link](bug-trace-depth-stops-a-link.md)
-- [A confirmed call was dropped as a repeat, after two old disks beside a replica that lagged](bug-lagging-leader-dropped-calls.md)
-- [A constructor's statements ran on old objects, out of order](bug-constructor-statements-ran.md)
-- [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](bug-long-loops-and-streams.md)
-- [A deployed program with a static cache would have stopped at the nodes' upgrade](bug-deployed-caches-no-longer-loaded.md)
-- [A dismissal or retry that had been done was reported as not done](bug-repeated-decision-counted-nothing.md)
-- [A displaced process could be heard again, and a dead one could displace a live one](bug-displaced-processes-were-forgotten.md)
-- [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](bug-failed-promise-in-a-page.md)
-- [A failure was listed nowhere after `break` or `abandon`](bug-failure-unlisted-after-break-or-abandon.md)
-- [A failure went unlisted if its caller was ended while it waited](bug-ended-vats-failure-unlisted.md)
-- [A failure's text was saved once for each call that it refused](bug-failure-saved-for-each-refused-call.md)
-- [A feed stopped at an entry with very many promises, or whose promises had failed with much text](bug-feed-stops-at-many-failed-promises.md)
-- [A feed whose entries held settled promises could never be read](bug-feed-of-settled-promises.md)
-- [A feed with a backlog could never be read](bug-feed-backlog.md)
-- [A feed's entry or a key's result could grow until it could not be read](bug-results-that-outgrew-an-answer.md)
-- [A few large results at once ran a node out of heap](bug-large-results-ended-a-node.md)
-- [A field or a table that was renamed on the class path started afresh](bug-class-path-renames.md)
-- [A field that a release removed and added again did not count as late](bug-field-that-came-back.md)
-- [A follower never caught up while its packets were reordered](bug-follower-never-caught-up.md)
-- [A former leader of the map refused a valid token for good](bug-former-map-leader-refused-a-token.md)
-- [A guessed timer cancelled any step of its vat](bug-timers-could-be-guessed.md)
-- [A hung disk stopped a kernel that had two sound replicas](bug-hung-disk-stopped-a-kernel.md)
-- [A kernel on an empty disk could not be abandoned if its node also had the map](bug-empty-kernel-could-not-be-abandoned.md)
-- [A kernel ran out of names after 134 million sessions](bug-sessions-use-up-names.md)
-- [A kernel served from empty or old disks, and `status` called it healthy](bug-kernels-served-from-empty-or-old-disks.md)
-- [A kernel serves from folders that are only moments old](bug-folders-that-are-moments-old.md)
-- [A kernel stays down after an override gives up a commit that a peer saw](bug-a-contradicted-kernel-stays-down.md)
-- [A kernel stopped on reading a large answer that it had deleted](bug-deleted-answer-was-read.md)
-- [A kernel that an override had resumed stopped again](bug-an-override-was-forgotten.md)
-- [A kernel that lost history during a merge could not be abandoned, nor its heir copied](bug-lost-history-during-a-merge.md)
-- [A kernel that lost two nodes on its way to its heir could not be abandoned](bug-newcomers-hid-a-lost-kernel.md)
-- [A kernel that was being retired moved onto a node whose volume was not mounted](bug-retiring-kernel-moved-onto-a-wrong-folder.md)
-- [A kernel was retired into a dead heir, and could then only be abandoned](bug-heir-was-dead.md)
-- [A kernel's only replica was moved onto a node whose volume was not mounted](bug-kernel-moved-onto-a-wrong-folder.md)
-- [A keyed POST got 500 when its session ended](bug-keyed-post-got-500.md)
-- [A keyed POST that was too large was told to try again for ever](bug-too-large-post-was-retried.md)
-- [A keyed POST whose outcome was unknown was retried until it ran again](bug-keyed-post-retried-until-it-ran-again.md)
-- [A keyed POST's failure was listed nowhere if its caller had gone](bug-keyed-failure-unlisted.md)
-- [A keyed call that waited through `abandon` could run twice](bug-lost-key-outlived-by-its-call.md)
-- [A killed node's trial of its folder wrote on](bug-a-killed-nodes-trial-wrote-on.md)
-- [A large program could be deployed and never upgraded](bug-large-program-never-upgrades.md)
-- [A large value never crossed a slow link](bug-slow-link-looks-dead.md)
-- [A leader whose disk hung stopped a kernel that had two sound replicas](bug-leaders-hung-disk-stopped-a-kernel.md)
-- [A line that had waited at the gate for two seconds then moved many times slower](bug-old-line-at-the-gate-moved-slowly.md)
-- [A local restore refused the backup of a spread cluster with a retired region](bug-local-restore-after-a-retired-region.md)
-- [A lone replica dropped confirmed calls when a power cut damaged its last write](bug-lone-replica-dropped-a-damaged-write.md)
-- [A loop that forwarded resolvers across kernels took quadratic time](bug-probes-trailed-a-loop.md)
-- [A loop that went round five or more kernels still failed with `PathTooLong`](bug-long-paths-over-many-kernels.md)
-- [A loss during a merge took a healthy heir and its vats with it](bug-lost-retiring-kernel-took-its-heir.md)
-- [A lost session's keyed call could run again while its result was still undecided](bug-lost-session-outlived-by-its-result.md)
-- [A map's keys could not be migrated from strings](bug-map-keys-not-migrated.md)
-- [A missing part of a result said that its call had not run](bug-missing-part-said-not-run.md)
-- [A move between kernels whose times differ upset timers](bug-move-between-different-times.md)
-- [A move does not settle behind another vat's call that was relayed to a silent kernel](bug-move-settles-behind-a-relayed-frame.md)
-- [A move onto wrong folders ended if one of its old nodes was down](bug-move-with-no-way-back-was-settled.md)
-- [A move of two replicas had no way back from another region](bug-two-replicas-had-no-way-back.md)
-- [A move or an upgrade parked the first release's reordered `EnumSet`](bug-move-parks-a-first-release-set.md)
-- [A move ran timers out of order](bug-move-reordered-timers.md)
-- [A moved vat switched early when an upgrade was repeated](bug-moved-vat-switched-early.md)
-- [A move's frames met the copy that their target was dropping](bug-frames-met-a-half-dropped-copy.md)
-- [A narrow window doubled several times before any credit could close it](bug-window-opens-ahead-of-its-credits.md)
-- [A narrower token gets its holder's earlier references by repeating a key](bug-narrower-token-repeats-a-key.md)
-- [A neighbour kept the effects of a batch that an abandoned kernel had taken back](bug-taken-back-batch-of-an-abandoned-kernel.md)
-- [A network test failed on a busy machine](bug-network-test-raced-its-handshakes.md)
-- [A new cluster asked for an override when its only joined founder was damaged](bug-damaged-founder-looked-old.md)
-- [A new kernel, or a replica's move, waited for a dead node for ever](bug-changes-waited-for-a-dead-node.md)
-- [A node that came back late had a retry parked again](bug-late-accusation-parked-a-retry.md)
-- [A node with a full heap took two minutes to exit](bug-full-heap-took-minutes-to-exit.md)
-- [A pause of a few seconds and then one lost machine stopped a kernel](bug-pause-cost-a-vote.md)
-- [A placed vat moved with no `--force` once its shard had been abandoned](bug-placement-lost-with-its-shard.md)
-- [A preview that was let go and came again wedged its session](bug-preview-shown-twice.md)
-- [A result that a client was shown early could settle a second way](bug-preview-outlived-its-sender.md)
-- [A later request with the same key could run in place of the first](bug-later-request-took-the-key.md)
-- [A program whose shard was lost forgot what its earlier versions had saved](bug-lost-history-of-a-program.md)
-- [A promise retired early when a move's source was lost](bug-count-given-up-twice-in-a-lost-move.md)
-- [A promise that led back to itself made a storm of frames during a merge](bug-frame-storm-during-a-merge.md)
-- [A raw call to a kernel that does not exist stayed queued for ever](bug-call-to-a-kernel-that-does-not-exist.md)
-- [A record that replaced one in the same form was not converted](bug-replaced-record-not-converted.md)
-- [A reference exported under a narrow interface gave the whole object](bug-narrow-export-gave-whole-object.md)
-- [A refused call vanished if its result was ignored](bug-ignored-refusal-vanished.md)
-- [A refused call vanished if its result was let go at once](bug-refusal-after-a-release.md)
-- [A region that was lost during `placement spread` could not be abandoned](bug-loss-while-spreading.md)
-- [A region with two of the map's replicas could not be drained](bug-region-with-two-keepers-never-drained.md)
-- [A restore brought back a revoked token, old ids, old folders and an old placement](bug-restores-took-the-past-for-their-own.md)
-- [A result that another version meant failed its step, which was then gone](bug-results-lost-across-versions.md)
-- [A result that settled after it was passed escaped the hard cap](bug-late-answers-uncounted.md)
-- [A result whose wait had timed out was never released](bug-timed-out-waits-leaked.md)
-- [A retiring kernel's clients waited for the map during a merge](bug-clients-wait-for-the-map-during-a-merge.md)
-- [A retried failure ended a live vat](bug-retry-ended-a-live-vat.md)
-- [A retry of `once` waits for a promise that only the dead process would have had decided](bug-retry-waits-for-a-dead-process.md)
-- [A reused key took a token's limits off its lookups](bug-stand-in-dropped-a-grant.md)
-- [A revoked token worked again, and clients gave theirs to a removed node](bug-revoked-tokens-worked-again.md)
-- [A ring of over 1,000 vats, each `beside` the next, waited for ever](bug-long-ring-of-neighbours.md)
-- [A rollback lost a row's later form, a list's order and fields' sharing](bug-rollback-lost-forms-orders-sharing.md)
-- [A sent record, a wrapped sorted map, inner views and a bounded map came back different](bug-values-that-changed.md)
-- [A session that was used just after a merge could stop the heir for good](bug-stale-alarm-after-a-merge.md)
-- [A settled promise of an optional reference came back as failed](bug-settled-optional-reference.md)
-- [A slowed object took no call again after one of its steps had been parked](bug-slowed-object-never-left-its-stall.md)
-- [A small packet or value filled a node's heap](bug-small-input-fills-the-heap.md)
-- [A stage that had completed could not be passed inside `together`](bug-stage-in-a-block-is-released.md)
-- [A stalled disk let a new kernel start while its absent founder had a vote](bug-slow-founder-opened-the-window.md)
-- [A statement of a constructor with no parameters ran before a migration](bug-constructor-with-no-parameters.md)
-- [A step that got another program's new constant was used up](bug-another-programs-new-constant.md)
-- [A step that touched many saved values ran each leader out of heap](bug-steps-that-touch-many-values.md)
-- [A step that waited again after an upgrade failed on an older result](bug-step-that-waited-again.md)
-- [A surviving vat answered `Abandoned`](bug-survivor-answers-abandoned.md)
-- [A timer that rang in a retiring kernel crashed its heir](bug-timer-withdrawn-twice-after-a-merge.md)
-- [A turn failed if it held one collection as two types](bug-shared-as-a-wider-type.md)
-- [A turn in which many steps awaited the same promises ended two nodes](bug-many-steps-awaited-many-promises.md)
-- [A turn saved state that no turn could read](bug-saved-but-unreadable.md)
-- [A turn that dropped a million references ended its node](bug-dropping-many-references.md)
-- [A turn that its machine held up was undone](bug-a-held-up-turn-was-undone.md)
-- [A turn that sent or saved too many references ended its node](bug-a-turn-with-too-many-references.md)
-- [A turn that was undone counted as a look at a failed result](bug-undone-turn-counted-as-a-look.md)
-- [A turn with a large value could end leader after leader, and was never parked](bug-held-turn-was-never-accused.md)
-- [A turn with a large value put its vat's timers out of order](bug-held-turns-reordered-timers.md)
-- [A turn within the limit on copies filled the heap, if the promises lived in its own kernel](bug-copies-of-a-kernels-own-promises.md)
-- [A turn's garbage got it blamed for a full heap](bug-garbage-blamed-for-a-full-heap.md)
-- [A vat that moved twice during one command was not listed](bug-vat-that-moved-twice-was-not-listed.md)
-- [A vat went back to the old version when it moved](bug-move-undid-upgrade.md)
-- [A vat's name led to the wrong object](bug-wrong-first-object.md)
-- [A wait for a process that had ended could last for ever](bug-waited-for-a-reused-process-id.md)
-- [A watcher stayed for each result that was let go early](bug-watchers-of-results-let-go.md)
-- [A wrapper hid a collection's order, bound and sharing](bug-wrappers-hid-rules.md)
-- [A wrong clock ended the refusal of lost keys](bug-wrong-clock-freed-lost-keys.md)
-- [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](bug-forwarded-call-said-to-have-run.md)
-- [After `abandon`, a cycle of promises could stay in the tables for good](bug-stranded-watch-left-a-cycle.md)
-- [After `abandon`, a drain waited for a kernel that could not be retired](bug-drain-chose-a-kernel-that-cannot-retire.md)
-- [After `override map`, the audit log lacked changes that were in force](bug-changes-outlived-their-entries.md)
-- [After a long outage, a cluster that carried its load never caught up](bug-no-recovery-after-a-long-outage.md)
-- [After a repeat, a vat's call overtook the client's earlier ones](bug-fork-overtook-a-stand-in.md)
-- [After a restart, a call overtook the repeated `once` before it](bug-call-overtook-a-repeat.md)
-- [After a rollback a feed dropped components, and parked its object](bug-feed-after-rollback.md)
-- [After a second `abandon`, frames went round two kernels for ever](bug-frames-circled-after-a-second-loss.md)
-- [After a vat with a backlog had left, its kernel took in 1 MB a second](bug-backlog-of-a-vat-that-left.md)
-- [After an exception's class was renamed, its earlier failures were not known](bug-renamed-refusal.md)
-- [After an upgrade, `once` refused the retry of a request with a completed stage](bug-older-key-refused-a-stage.md)
-- [After any `abandon`, long loops failed with `PathTooLong` for good](bug-long-paths-after-a-loss.md)
-- [An XML reader's features let a document read the node's files](bug-xml-features-read-files.md)
-- [An added field's value depended on when an object next had a turn](bug-first-values.md)
-- [An added kernel needed an override if it lost a disk before its third founder had joined](bug-absent-founder-looked-wiped.md)
-- [An assignment to a table's field was undone, and some values came back different](bug-saves-that-did-not-last.md)
-- [An effect outlived its cause when a kernel that ran ahead was abandoned](bug-effect-outlived-its-cause.md)
-- [An expired session's name is never freed](bug-session-names-are-never-freed.md)
-- [An export hid a record's form](bug-export-hides-forms.md)
-- [An export left out a call that an operator had retried](bug-export-missed-a-retried-call.md)
-- [An idempotency key expired while its call still waited](bug-key-expires-while-its-call-waits.md)
-- [An idle Java client did not list a refused call whose result it had ignored](bug-idle-client-hid-a-refusal.md)
-- [An object that slept through a version got zero or null](bug-sleeping-objects.md)
-- [An object that was passed before it was published did not outlive a later process](bug-passed-before-published.md)
-- [An object took no call again, though nothing was parked](bug-stalled-call-never-woken.md)
-- [A call overtook a parked step on a promise that had broken for one holder](bug-a-call-overtook-a-step-on-a-broken-promise.md)
-- [A kernel moved onto an abandoned node, which then drained for ever](bug-a-kernel-moved-onto-an-abandoned-node.md)
-- [A call can overtake one that an abandoned kernel had relayed](bug-a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
-- [An object's broken reference to itself mended without `renew`](bug-a-broken-reference-to-itself-mended.md)
-- [An object's migration read zero for a name that was never saved](bug-migration-reads-zero.md)
-- [An older key answered another request that had a completed stage or a set of alike items](bug-older-key-answers-another-request.md)
-- [An older process took a named session from a newer one](bug-slow-start-took-a-session-back.md)
-- [An override answered "done", and the kernel stayed down](bug-override-did-not-resume.md)
-- [An override split a kernel in two if the cut was recent](bug-a-recent-cut-split-a-kernel.md)
-- [An overtaken move could not go back, or to a region that it was leaving](bug-overtaken-moves.md)
-- [An upgrade skipped a nested migration, rounded saved values or left a new field at zero](bug-upgrades-change-values.md)
-- [An upgrade that failed at `abandon` still ran](bug-change-of-program-at-abandon.md)
-- [An upgrade with a migration put null into old records](bug-null-in-an-earlier-form.md)
-- [Answers to POSTs that nobody read could end a node](bug-unread-answers-end-a-node.md)
-- [Any migration let a field that only the constructor sets start as zero](bug-migration-left-a-field-unset.md)
-- [Backpressure deadlocked a JavaScript caller](bug-answers-wait-behind-calls.md)
-- [Callbacks that waited for a full queue lost their order, and each got a thread](bug-full-queue-reorders-callbacks.md)
-- [Calls behind a refused request failed with the wrong cause](bug-calls-behind-a-refusal.md)
-- [Calls waited for objects that no process would take up](bug-calls-wait-for-a-closed-client.md)
-- [Checkpoints that the second release wrote did not open](bug-released-checkpoints-did-not-open.md)
-- [Confirmed calls were dropped as repeats, after old folders or a change of leader](bug-new-calls-took-lost-numbers.md)
-- [Damage beside an empty disk asked for an override, though nothing could be lost](bug-damage-beside-an-empty-disk.md)
-- [Does a call on `p.get()` come through the resolution?](bug-resolution-first-and-plain-values.md)
-- [Dropped references past the first 1,024 waited for an unrelated cut to heal](bug-put-off-drops-waited-for-a-cut.md)
-- [Five limits that were weighed and left](bug-bounds-that-stay-open.md)
-- [Founders that all started on empty folders founded a new, empty cluster](bug-empty-folders-founded-a-new-cluster.md)
-- [Founders that could not write spares founded a new, empty cluster](bug-founders-without-spares.md)
-- [Four things that still depended on an abandoned kernel](bug-left-in-a-lost-kernel.md)
-- [From JavaScript, passing a result overtook a call on one of its fields](bug-passed-result-overtook-its-field.md)
-- [Ids came again after an override](bug-ids-repeated-after-an-override.md)
-- [In a restored cluster, a kernel that lost its disks could not be overridden](bug-override-in-a-restored-cluster.md)
-- [In two regions, one dead node stopped the map](bug-map-in-two-regions-stopped.md)
-- [In two regions, the map could lose confirmed changes, and waited after a cut](bug-map-in-two-regions-waits-after-a-cut.md)
-- [JavaScript's `resolve` was answered before it was saved](bug-javascript-decision-unsaved.md)
-- [Kernels on empty folders were founded again at the first start after an upgrade](bug-kernels-founded-again-at-an-upgrade.md)
-- [Kernels still moved onto nodes whose volumes were not mounted](bug-moves-ended-on-wrong-folders.md)
-- [Keyed POSTs counted against no connection](bug-keyed-posts-were-not-counted.md)
-- [Keyed requests got wrong answers around `abandon`](bug-keys-after-abandon.md)
-- [Keys expired and timers fired just after a machine had slept](bug-stale-time-after-sleep.md)
-- [Loops that kept a result, forwarded a resolver or moved failed with `PathTooLong`](bug-long-paths-of-unheld-promises.md)
-- [Moving a vat with many overdue timers ended every leader of its target](bug-moves-of-many-overdue-timers.md)
-- [Names and vats came apart during `abandon`](bug-directory-during-abandon.md)
-- [One failed sync destroyed a lone replica](bug-failed-manifest-sync.md)
-- [One frame at a gate stopped all retirement on its link](bug-one-stuck-frame-stops-retirement.md)
-- [One huge POST failed its token's other POSTs](bug-huge-post-ended-a-shared-session.md)
-- [One node with a mistyped cluster name ended running clients](bug-one-strange-node-ended-clients.md)
-- [One old disk lost commits while a kernel's members changed](bug-gate-holes-during-moves.md)
-- [One override split a kernel in two](bug-override-split-a-kernel.md)
-- [One region's wrong clocks moved another region's time](bug-one-regions-clocks-moved-another.md)
-- [One slow call into cryptography hung every leader in turn](bug-slow-cryptography-hung-nodes.md)
-- [One token could take every connection, so that nobody could revoke it](bug-full-node-shuts-out-its-operator.md)
-- [One turn could hang or end leader after leader](bug-a-turn-stopped-leader-after-leader.md)
-- [One turn that saved many values that began alike froze leader after leader](bug-equal-values-froze-a-leader.md)
-- [One turn's copies of references and paths filled the heap](bug-copies-of-references-were-not-counted.md)
-- [One vat's flood held up others in three shared queues](bug-floods-in-shared-queues.md)
-- [One wrong clock expired keys, with one replica](bug-wrong-clock-expired-keys.md)
-- [Overload reordered the calls that callbacks send](bug-overload-reorders-callbacks.md)
-- [Programs and threads shared a library's classes, which were kept too long](bug-libraries-shared-and-kept-too-much.md)
-- [Releasing an argument broke a call that was already queued](bug-release-broke-a-queued-call.md)
-- [Retirement stopped behind many stuck targets, or one relayed frame](bug-many-stuck-targets.md)
-- [Retried failures ran out of order after a move](bug-retries-out-of-order-after-move.md)
-- [Returning a failure as a reference undid the turn](bug-failed-promise-as-a-reference.md)
-- [RocksDB could be closed under a live iterator](bug-cursor-outlived-rocksdb.md)
-- [Rows for objects whose maker was abandoned stayed for good](bug-rows-of-objects-with-a-lost-maker.md)
-- [Saved calls behind a repeat waited for the next process](bug-stand-in-waits-for-a-dead-reader.md)
-- [Single steps of a move or a merge ended leader after leader](bug-long-steps-of-moves-and-merges.md)
-- [A cut read all of its vat's waits in one step](bug-cut-read-all-waits.md)
-- [Some moves neither ended nor failed](bug-moves-that-never-ended.md)
-- [Some results of another version were still misjudged](bug-results-that-stay-misjudged.md)
-- [Some views were saved as copies, and two harmless values were refused](bug-views-that-look-like-owners.md)
-- [Stricter checks of upgrades hit programs that had done nothing wrong](bug-stricter-checks-hit-old-programs.md)
-- [The check for views could empty a static collection, and still missed some](bug-check-for-views-emptied-a-constant.md)
-- [The console showed what it did not know as fact](bug-console-shows-the-unknown-as-fact.md)
-- [The directory denied a vat or a program that existed](bug-directory-denied-what-existed.md)
-- [The last commits were lost with a damaged replica, though its log had them](bug-damaged-replica-kept-the-last-commits.md)
-- [The only node of a second region could not be replaced](bug-second-region-node-not-replaced.md)
-- [The oracle excused calls that no cut or loss had touched](bug-oracle-excused-too-much.md)
-- [The oracle took a promise that a waiting step carried as let go](bug-oracle-missed-what-a-step-carries.md)
-- [The random runs reported a lost result that was not lost](bug-random-runs-trusted-a-deposed-leader.md)
-- [The result of a step that had run could say `NOT_RUN`](bug-a-step-that-ran-said-not-run.md)
-- [The retry of a keyed POST that had run was answered `NOT_RUN`](bug-keyed-retry-said-not-run.md)
-- [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](bug-retried-post-listed-a-missing-vat.md)
-- [The search for views failed turns that had none, and missed some](bug-search-for-views.md)
-- [The stricter checks refused sound upgrades and conversions](bug-checks-refused-sound-programs.md)
-- [The test of a browser's second copy failed now and then](bug-unsteady-browser-test.md)
-- [The upgrade check missed code that makes keys or sets fields](bug-upgrade-check-missed-code.md)
-- [The values of settled promises were counted nowhere](bug-settled-values-uncounted.md)
-- [Timers whose times had passed fired in the order in which they were set](bug-overdue-timers-out-of-order.md)
-- [Turns on several threads could together fill the heap](bug-turns-together-fill-the-heap.md)
-- [Two intact replicas of three can need an override](bug-second-failure-needs-an-operator.md)
-- [Two kills parked a sound call, and its retry parked it again](bug-an-accusation-outlived-its-turn.md)
-- [Two nodes whose dials crossed closed each other's connections without end](bug-crossed-dials.md)
-- [Two processes under one node's name both voted, and commits were lost](bug-two-processes-under-one-name.md)
-- [Two restores of one backup can give out the same ids](bug-two-restores-repeat-ids.md)
-- [Under `spread`, a kernel that was kept stayed in its heir's region](bug-kept-kernel-stayed-abroad.md)
-- [Under `spread`, a lost region could not be given up](bug-lost-region-never-retired.md)
-- [Under `spread`, a region could never be drained](bug-spread-region-never-drained.md)
-- [Under `spread`, a region that was lost during a move within it could not be given up](bug-region-lost-during-a-move.md)
-- [Unread answers of many tokens could fill a node's heap](bug-each-token-had-an-answer-beyond-the-budget.md)
-- [Unused POST tickets outlasted keys and sessions](bug-audit-counts-tickets.md)
-- [Vats moved while `abandon` repaired](bug-moves-during-repairs.md)
-- [Web requests that waited filled a node's heap](bug-waiting-web-requests-fill-the-heap.md)
-- [When a WebSocket ended, one call was skipped and the next ran](bug-javascript-skipped-a-call.md)
-- [While a vat moved, `failures`, `parked` and `vats` left it out](bug-moving-vat-was-not-listed.md)
-- [While one slow vat had a long inbox, its whole kernel took in 1 MB a second](bug-long-inbox-held-back-all-links.md)
-- [With two regions, a copy that was not saved confirmed a change of the map](bug-unsaved-copy-confirmed-a-change.md)
-- [Work that the second release left in flight stopped its kernel](bug-released-rows-in-flight.md)
-- [`PathTooLong` came from promises that nobody held](bug-paths-of-promises-that-nobody-holds.md)
-- [`abandon --forget-keys` left no entry in the audit log](bug-forgetting-keys-was-not-audited.md)
-- [`abandon` could fail every time, or end nodes, while it rebuilt the directory](bug-abandon-never-ended.md)
-- [`abandon` failed for ever if the loss caught a surviving kernel's merge](bug-abandon-during-a-merge.md)
-- [`abandon` stopped with "another backup is under way", though none was](bug-abandon-met-its-own-survey.md)
-- [`audit-log` lacked entries during a merge, and exited with 0](bug-lists-during-a-merge.md)
-- [`break` on a move left a vat that nobody could end](bug-break-reached-the-directory.md)
-- [`close()` returned although one-way calls were lost](bug-close-hides-lost-sends.md)
-- [A closed client's empty session stayed for ten minutes](bug-empty-session-stayed.md)
-- [`close()` returned normally although sends made after the session's end were lost](bug-close-hid-late-sends.md)
-- [`failures --retry` gave a client the same call under another id](bug-retry-changed-a-call-id.md)
-- [`failures --vat` left out the failures that a vat had returned](bug-vat-filter-missed-returned-failures.md)
-- [`once` refused a retry that passed an object which was published later](bug-publish-refused-a-retry.md)
-- [`once` refused a true retry if a set's items had two references each](bug-set-order-refused-a-retry.md)
-- [`once` refused a true retry if a stage that it passed completed at another moment](bug-stage-timing-refused-a-retry.md)
-- [`once` refused a true retry if the crash had broken a promise that the first attempt passed](bug-crash-made-a-retry-differ.md)
-- [`once` refused the same block if it made a promise of the same completion stage](bug-one-stage-refused-a-retry.md)
-- [`once` refused the very same request after a garbage collection](bug-collection-refused-a-retry.md)
-- [`placement region` never ended after a region was lost, and could stop a kernel](bug-gathering-after-a-lost-region.md)
-- [`saved()` completed although another thread's one-way send had been refused](bug-saved-missed-another-thread.md)
-- [`saved()` completed for a request whose key had been used for another](bug-saved-hid-a-reused-key.md)
-- [`status` did not say why the map took no changes](bug-status-hid-a-stuck-map.md)
-- [`status` said healthy while a link was dead](bug-status-misses-a-dead-link.md)
-- [`succeeded()` read the value, and could answer wrongly](bug-succeeded-read-the-value.md)
-- [`token create` deleted the secret of a token that it had made](bug-unconfirmed-token-lost-its-secret.md)
-- [`token list` gave an old list with no warning](bug-old-token-list.md)
-- [`vats move` gave up on a move that was going well](bug-long-handover-looked-stuck.md)
-- [`whenCut` never ran if its reference had been a promise, or its object had moved](bug-wait-for-a-cut-lost-its-reference.md)
-- [`why` said that a client had a call which it had never been given](bug-why-said-a-call-was-given.md)
-- [`why` said that a client which had closed had been given a call](bug-why-says-a-closed-client-has-the-call.md)
