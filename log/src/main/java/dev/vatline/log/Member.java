@@ -22,7 +22,7 @@ import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
@@ -135,8 +135,8 @@ final class Member {
         return new ReadOnlyRows(store);
     }
 
-    Pledge pledge() {
-        return writer.pledge();
+    HardState hardState() {
+        return writer.hardState();
     }
 
     LogPosition synced() {
@@ -266,7 +266,7 @@ final class Member {
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
                 && !floor.isAbove(synced())
                 && members.voters().contains(context.self());
-        ReplicaStatus.Role follower = isWhole && !pledge().isImpaired() && writer.isPledgeSynced()
+        ReplicaStatus.Role follower = isWhole && !hardState().isImpaired() && writer.isHardStateSynced()
                 ? ReplicaStatus.Role.FOLLOWER
                 : ReplicaStatus.Role.CATCHING_UP;
         return new ReplicaStatus(
@@ -302,7 +302,7 @@ final class Member {
     }
 
     void skipTerms(int after) {
-        raft.skipTo(Pledge.termAfterOverride(Math.max(after, raft.term()), context.self()));
+        raft.skipTo(HardState.termAfterOverride(Math.max(after, raft.term()), context.self()));
         advance();
     }
 
@@ -386,8 +386,8 @@ final class Member {
     }
 
     private void noteIfRepaired() {
-        if (pledge().isImpaired() && !floor.isAbove(synced())) {
-            writer.setPledge(pledge().impaired(false));
+        if (hardState().isImpaired() && !floor.isAbove(synced())) {
+            writer.setHardState(hardState().impaired(false));
         }
     }
 
@@ -471,7 +471,7 @@ final class Member {
                 log.position(writer.commitIndex()),
                 false,
                 term != null,
-                pledge().isImpaired(),
+                hardState().isImpaired(),
                 false,
                 log.membersAt(lastIndex),
                 log.membersAt(writer.commitIndex()).voters(),

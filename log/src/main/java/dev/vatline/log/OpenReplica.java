@@ -10,9 +10,9 @@ import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
-import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Packets;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.rejoin.LoneVoterCheck;
@@ -40,9 +40,9 @@ final class OpenReplica implements Replica {
     private static final int LONE_TICKS = 10;
 
     /** What a member had when it ended. If the disk still has as much, there is no need for the gate. */
-    private record Memory(Pledge pledge, LogPosition synced) {}
+    private record Memory(HardState hardState, LogPosition synced) {}
 
-    private record Stashed(int member, Canvass canvass) {}
+    private record Stashed(int member, VoteRequest voteRequest) {}
 
     private final ReplicaContext context;
     private final Loop loop;
@@ -87,8 +87,8 @@ final class OpenReplica implements Replica {
             }
         }
         // The first election need not wait for a retry just because this replica passed the gate a moment later.
-        if (!(phase instanceof Serving) && message instanceof Canvass canvass) {
-            stashed = new Stashed(sender, canvass);
+        if (!(phase instanceof Serving) && message instanceof VoteRequest voteRequest) {
+            stashed = new Stashed(sender, voteRequest);
         }
     }
 
@@ -114,8 +114,8 @@ final class OpenReplica implements Replica {
     @Override
     public int term() {
         return phase instanceof Serving(Member member)
-                ? member.pledge().term()
-                : memory == null ? 0 : memory.pledge.term();
+                ? member.hardState().term()
+                : memory == null ? 0 : memory.hardState.term();
     }
 
     @Override
@@ -182,7 +182,7 @@ final class OpenReplica implements Replica {
             floor.override();
             floor.settleFor(waiting.gate());
             waiting.recovery().keepDamage();
-            pass(waiting, waiting.pledge().afterOverride(context.self()));
+            pass(waiting, waiting.hardState().afterOverride(context.self()));
             return true;
         }
         if (phase instanceof Serving(Member member) && member.mayBeOverridden()) {
@@ -250,12 +250,12 @@ final class OpenReplica implements Replica {
             warnOnce("is damaged", recovery.damage());
             scope.schedule(REREAD_NANOS, this::rereadIfWaiting);
         } else if (memory != null && !recovery.files().log().last().isBehind(memory.synced)) {
-            join(recovery, memory.pledge);
+            join(recovery, memory.hardState);
             return;
         }
         if (recovery.damage().isEmpty()) {
             beforeDamage = null;
-        } else if (memory != null && !memory.pledge.isImpaired() && !floor.isAbove(memory.synced)) {
+        } else if (memory != null && !memory.hardState.isImpaired() && !floor.isAbove(memory.synced)) {
             beforeDamage = memory;
         }
         memory = null;
@@ -265,7 +265,7 @@ final class OpenReplica implements Replica {
     private void enterGate(Recovery recovery) {
         Answer own = recovery.answer(
                 context.random().nextLong(),
-                beforeDamage == null ? 0 : beforeDamage.pledge.term(),
+                beforeDamage == null ? 0 : beforeDamage.hardState.term(),
                 context.wishes().mapVersion());
         LogPosition held = beforeDamage == null ? null : beforeDamage.synced;
         RejoinCheck gate = new RejoinCheck(context.self(), own, held, context.peers());
@@ -288,26 +288,26 @@ final class OpenReplica implements Replica {
 
     private void pass(Waiting waiting) {
         floor.raiseTo(waiting.gate());
-        pass(waiting, waiting.pledge());
+        pass(waiting, waiting.hardState());
     }
 
-    private void pass(Waiting waiting, Pledge pledge) {
+    private void pass(Waiting waiting, HardState hardState) {
         solitude.passed(waiting.gate());
         phase = new Busy(Role.OPENING, "");
-        waiting.lender().finish(() -> join(waiting.recovery(), pledge));
+        waiting.lender().finish(() -> join(waiting.recovery(), hardState));
     }
 
-    private void join(Recovery recovery, Pledge pledge) {
+    private void join(Recovery recovery, HardState hardState) {
         phase = new Busy(Role.OPENING, "");
         long salt = context.random().nextLong();
-        scope.offload(() -> recovery.adopt(pledge, salt), () -> {
+        scope.offload(() -> recovery.adopt(hardState, salt), () -> {
             trouble.clear();
             beforeDamage = null;
             Member member = new Member(context, scope, recovery, floor, this::install);
             phase = new Serving(member);
             member.start();
             if (stashed != null) {
-                member.receive(stashed.member, stashed.canvass);
+                member.receive(stashed.member, stashed.voteRequest);
                 stashed = null;
             }
             scheduleTick();
@@ -330,7 +330,7 @@ final class OpenReplica implements Replica {
     }
 
     private void install(long generation, Mark mark) {
-        Pledge pledge = ((Serving) phase).member().pledge();
+        HardState hardState = ((Serving) phase).member().hardState();
         long salt = context.random().nextLong();
         LOGGER.info(
                 "Group {} installs a snapshot at entry {}",
@@ -339,7 +339,7 @@ final class OpenReplica implements Replica {
         restart(
                 new Busy(Role.CATCHING_UP, ""),
                 0,
-                () -> Recovery.install(scope, storage, group(), generation, mark, pledge, salt));
+                () -> Recovery.install(scope, storage, group(), generation, mark, hardState, salt));
     }
 
     private void failed(RuntimeException failure) {
@@ -370,7 +370,7 @@ final class OpenReplica implements Replica {
         phase = next;
         scope.close(then);
         if (ended instanceof Serving(Member member)) {
-            memory = new Memory(member.pledge(), member.synced());
+            memory = new Memory(member.hardState(), member.synced());
             if (member.hasSeenCommit()) {
                 context.wishes().begin();
             }

@@ -3,7 +3,7 @@ package dev.vatline.log;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Loan;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.rejoin.RejoinCheck;
 import java.util.List;
 
@@ -34,8 +34,8 @@ sealed interface Phase {
             }
         }
 
-        Pledge pledge() {
-            return gate.pledge(recovery.files().pledge());
+        HardState hardState() {
+            return gate.hardState(recovery.files().hardState());
         }
 
         ReplicaStatus status() {

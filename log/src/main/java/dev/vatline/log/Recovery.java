@@ -6,7 +6,7 @@ import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Loan;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.CheckpointMigration;
 import dev.vatline.log.store.Checkpoints;
@@ -96,9 +96,9 @@ final class Recovery {
 
     /** Makes a snapshot that has been received the current generation, with an empty log. Blocks. */
     static void install(
-            DiskScope scope, Storage storage, int group, long generation, Mark mark, Pledge pledge, long salt) {
+            DiskScope scope, Storage storage, int group, long generation, Mark mark, HardState hardState, long salt) {
         Disk folder = storage.folder(group);
-        new LogFiles(scope, folder, group, mark.position(), mark.members()).adopt(generation, pledge, salt);
+        new LogFiles(scope, folder, group, mark.position(), mark.members()).adopt(generation, hardState, salt);
     }
 
     /**
@@ -148,12 +148,12 @@ final class Recovery {
         boolean isDamaged = !damage().isEmpty();
         return new Answer(
                 nonce,
-                Math.max(knownTerm, Math.max(files.pledge().term(), log.last().term())),
+                Math.max(knownTerm, Math.max(files.hardState().term(), log.last().term())),
                 log.last(),
                 log.position(files.commitIndex()),
                 true,
                 false,
-                isDamaged || files.pledge().isImpaired(),
+                isDamaged || files.hardState().isImpaired(),
                 isDamaged && !files.hasNoTerm(),
                 log.members(),
                 log.membersAt(files.commitIndex()).voters(),
@@ -214,7 +214,7 @@ final class Recovery {
     }
 
     /** Makes what was read all that the folder holds. Blocks. */
-    void adopt(Pledge pledge, long salt) {
+    void adopt(HardState hardState, long salt) {
         if (keepsDamage) {
             setAside("damaged-%08x-".formatted((int) salt));
         }
@@ -227,7 +227,7 @@ final class Recovery {
             saved = SavedRows.load(
                     checkpoint, CheckpointMigration.run(checkpoint, mark, tuning.overlayBytes()), tuning);
         }
-        files.adopt(generation, pledge, salt);
+        files.adopt(generation, hardState, salt);
         otherCheckpoints().forEach(folder::delete);
     }
 

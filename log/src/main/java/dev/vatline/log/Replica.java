@@ -5,7 +5,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
@@ -151,7 +151,7 @@ public interface Replica {
 
     /** Whether only an override can have come between two terms of a group. */
     static boolean isOverrideBetween(int earlier, int later) {
-        return Pledge.isOverrideBetween(earlier, later);
+        return HardState.isOverrideBetween(earlier, later);
     }
 
     /**

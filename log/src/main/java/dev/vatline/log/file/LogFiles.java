@@ -5,7 +5,7 @@ import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class LogFiles {
     private final Log log;
     private final List<Segment> kept = new ArrayList<>();
     private final List<Segment> opened = new ArrayList<>();
-    private Pledge pledge = Pledge.BLANK;
+    private HardState hardState = HardState.BLANK;
     private long commitIndex;
     private long highestIndex;
     private final @Nullable Receipt receipt;
@@ -51,7 +51,7 @@ public final class LogFiles {
 
     /** Writes an empty log that follows the checkpoint of the same generation. */
     public static void begin(Disk folder, int group, long generation, LogPosition base, long salt) {
-        Segment.Header header = new Segment.Header(group, salt, 0, base.index(), new Pledge(base.term(), -1, false));
+        Segment.Header header = new Segment.Header(group, salt, 0, base.index(), new HardState(base.term(), -1, false));
         Segment.create(folder, new Name(generation, 1), header).close();
     }
 
@@ -76,15 +76,15 @@ public final class LogFiles {
 
     /** Whether a segment in an earlier release's format shows that the group had a term. Changes nothing. */
     public static boolean hasTermInOldFormat(Disk folder, int group) {
-        List<Pledge> pledges = new ArrayList<>();
+        List<HardState> hardStates = new ArrayList<>();
         for (Name name : names(folder)) {
             try (Segment segment = Segment.open(folder, name, group)) {
                 if (segment != null && segment.isOldFormat()) {
-                    pledges.add(segment.header().pledge());
-                    segment.replay(write -> pledges.add(write.pledge()));
+                    hardStates.add(segment.header().hardState());
+                    segment.replay(write -> hardStates.add(write.hardState()));
                 }
             }
-            if (pledges.stream().anyMatch(pledge -> pledge.term() > 0)) {
+            if (hardStates.stream().anyMatch(hardState -> hardState.term() > 0)) {
                 return true;
             }
         }
@@ -164,7 +164,7 @@ public final class LogFiles {
         LogPosition base = log.base();
         return log.holds(new LogPosition(base.index() + 1, base.term()))
                 || (isBaseCommitted
-                        && !Pledge.isOverrideBetween(base.term(), log.last().term()));
+                        && !HardState.isOverrideBetween(base.term(), log.last().term()));
     }
 
     /** Reads from the newest segment that has only entries up to an index before it. Returns whether there is one. */
@@ -191,8 +191,8 @@ public final class LogFiles {
         return log;
     }
 
-    public Pledge pledge() {
-        return pledge;
+    public HardState hardState() {
+        return hardState;
     }
 
     /** An index that is known to be committed. */
@@ -220,11 +220,11 @@ public final class LogFiles {
         markTerm(true);
         Segment last = kept.getLast();
         if (last.isOldFormat()) {
-            Segment.Header header = new Segment.Header(group, salt, last.bytes(), highestIndex, pledge);
+            Segment.Header header = new Segment.Header(group, salt, last.bytes(), highestIndex, hardState);
             last = scope.own(Segment.create(folder, last.name().next(), header));
             kept.add(last);
         }
-        Segment.Write write = new Segment.Write(pledge, commitIndex(), entries);
+        Segment.Write write = new Segment.Write(hardState, commitIndex(), entries);
         last.append(write, new Encoder());
         replay(write);
         entries.forEach(LogEntry::evict);
@@ -239,27 +239,27 @@ public final class LogFiles {
         folder.sync();
     }
 
-    /** Makes what was read the whole log, deletes all other segments, and records the pledge. */
-    public void adopt(long generation, Pledge newPledge, long salt) {
-        boolean hasTerm = newPledge.term() > 0 || log.last().term() > 0;
+    /** Makes what was read the whole log, deletes all other segments, and records the hard state. */
+    public void adopt(long generation, HardState newHardState, long salt) {
+        boolean hasTerm = newHardState.term() > 0 || log.last().term() > 0;
         if (hasTerm) {
             markTerm(true);
         }
         if (kept.isEmpty()) {
             long number = names(folder).stream().mapToLong(Name::number).max().orElse(0) + 1;
             highestIndex = log.base().index();
-            Segment.Header header = new Segment.Header(group, salt, 0, highestIndex, newPledge);
+            Segment.Header header = new Segment.Header(group, salt, 0, highestIndex, newHardState);
             kept.add(scope.own(Segment.create(folder, new Name(generation, number), header)));
-            pledge = newPledge;
+            hardState = newHardState;
         }
         unkept().forEach(name -> folder.delete(name.toString()));
         if (!damage.isEmpty()) {
             folder.sync();
             kept.getLast().settle();
         }
-        if (!pledge.equals(newPledge)) {
-            kept.getLast().append(new Segment.Write(newPledge, commitIndex(), List.of()), new Encoder());
-            pledge = newPledge;
+        if (!hardState.equals(newHardState)) {
+            kept.getLast().append(new Segment.Write(newHardState, commitIndex(), List.of()), new Encoder());
+            hardState = newHardState;
         }
         Receipt current = Receipt.of(kept.getLast());
         if (!current.equals(receipt)) {
@@ -331,7 +331,7 @@ public final class LogFiles {
 
     private void replay(Segment segment) {
         kept.add(segment);
-        pledge = segment.header().pledge();
+        hardState = segment.header().hardState();
         ending = segment.replay(this::replay);
         if (ending == Segment.Ending.DAMAGE) {
             damage = damageAfter(segment);
@@ -339,7 +339,7 @@ public final class LogFiles {
     }
 
     private void replay(Segment.Write write) {
-        pledge = write.pledge();
+        hardState = write.hardState();
         commitIndex = Math.max(commitIndex, write.commitIndex());
         for (LogEntry entry : write.entries()) {
             highestIndex = Math.max(highestIndex, entry.index());

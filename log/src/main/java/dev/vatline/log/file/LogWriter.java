@@ -5,7 +5,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Persistence;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,8 +51,8 @@ public final class LogWriter implements Persistence {
     private final ArrayDeque<LogEntry> cached = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Encoder spareFrame = new Encoder();
-    private Pledge pledge;
-    private boolean isPledgeSynced = true;
+    private HardState hardState;
+    private boolean isHardStateSynced = true;
     private long commitIndex;
     private long groupCommitIndex;
     private long highestIndex;
@@ -83,7 +83,7 @@ public final class LogWriter implements Persistence {
         this.random = random;
         this.onSynced = onSynced;
         this.segments = new ArrayDeque<>(files.segments());
-        this.pledge = files.pledge();
+        this.hardState = files.hardState();
         this.hasNoTerm = files.hasNoTerm();
         this.commitIndex = files.commitIndex();
         this.highestIndex = files.highestIndex();
@@ -102,13 +102,13 @@ public final class LogWriter implements Persistence {
     }
 
     @Override
-    public Pledge pledge() {
-        return pledge;
+    public HardState hardState() {
+        return hardState;
     }
 
     @Override
-    public boolean isPledgeSynced() {
-        return isPledgeSynced;
+    public boolean isHardStateSynced() {
+        return isHardStateSynced;
     }
 
     @Override
@@ -172,10 +172,10 @@ public final class LogWriter implements Persistence {
     }
 
     @Override
-    public void setPledge(Pledge newPledge) {
-        if (!newPledge.equals(pledge)) {
-            pledge = newPledge;
-            isPledgeSynced = false;
+    public void setHardState(HardState newHardState) {
+        if (!newHardState.equals(hardState)) {
+            hardState = newHardState;
+            isHardStateSynced = false;
         }
     }
 
@@ -196,7 +196,7 @@ public final class LogWriter implements Persistence {
         return commitIndex < log.lastIndex() && scope.nowNanos() - progressNanos > 2 * usualWaitNanos + STALL_NANOS;
     }
 
-    /** Sends a packet once the log and the pledge, as they are now, have been synced. That may be at once, or never if
+    /** Sends a packet once the log and the hard state, as they are now, have been synced. That may be at once, or never if
      * entries are replaced first. */
     @Override
     public void afterSync(Runnable send) {
@@ -257,7 +257,7 @@ public final class LogWriter implements Persistence {
     }
 
     private boolean isSyncedThrough(long index) {
-        return isPledgeSynced && syncedIndex >= index;
+        return isHardStateSynced && syncedIndex >= index;
     }
 
     private void deleteSpare() {
@@ -284,7 +284,7 @@ public final class LogWriter implements Persistence {
         highestIndex = Math.max(highestIndex, writingIndex);
         // It covers this write's own entries, if the group has committed them already.
         long recordedIndex = Math.max(commitIndex, Math.min(groupCommitIndex, writingIndex));
-        Segment.Write write = new Segment.Write(pledge, recordedIndex, entries);
+        Segment.Write write = new Segment.Write(hardState, recordedIndex, entries);
         Encoder frame = bytes < KEPT_FRAME_BYTES ? spareFrame : new Encoder(bytes + FRAME_START_BYTES);
         writeStartNanos = scope.nowNanos();
         isWriting = true;
@@ -292,7 +292,7 @@ public final class LogWriter implements Persistence {
         boolean isBrief = bytes < BRIEF_WRITE_BYTES && log.members().all().size() == 1;
         // Other voters vouch for what this one synced. A lone one needs a receipt before it confirms anything.
         boolean needsReceipt = isSeal || log.members().voters().size() == 1;
-        boolean isFirstTerm = hasNoTerm && pledge.term() > 0;
+        boolean isFirstTerm = hasNoTerm && hardState.term() > 0;
         hasNoTerm &= !isFirstTerm;
         scope.compute(
                 isBrief,
@@ -323,7 +323,7 @@ public final class LogWriter implements Persistence {
             return () -> last;
         }
         Segment.Header header =
-                new Segment.Header(last.header().group(), random.nextLong(), last.bytes(), highestIndex, pledge);
+                new Segment.Header(last.header().group(), random.nextLong(), last.bytes(), highestIndex, hardState);
         Name name = last.name().next();
         Segment spare = spares.poll();
         if (spare == null) {
@@ -341,7 +341,7 @@ public final class LogWriter implements Persistence {
         }
         isWriting = false;
         isSealed = isSeal || (isSealed && write.entries().isEmpty());
-        isPledgeSynced = write.pledge().equals(pledge);
+        isHardStateSynced = write.hardState().equals(hardState);
         earlierWriteNanos = lastWriteNanos;
         lastWriteNanos = scope.nowNanos() - writeStartNanos;
         syncedIndex = writingIndex;

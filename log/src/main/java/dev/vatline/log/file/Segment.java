@@ -3,7 +3,7 @@ package dev.vatline.log.file;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.raft.LogEntry;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.platform.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,16 +37,16 @@ final class Segment implements LogEntry.Home, AutoCloseable {
      * @param previousBytes where the frames of the previous segment end
      * @param highestIndex no earlier segment has an entry above this
      */
-    record Header(int group, long salt, long previousBytes, long highestIndex, Pledge pledge) {
+    record Header(int group, long salt, long previousBytes, long highestIndex, HardState hardState) {
         byte[] encode() {
             Encoder out = LogFrames.start().text(MAGIC).number(VERSION).number(group);
             out.number(salt).number(previousBytes).number(highestIndex);
-            return LogFrames.finish(pledge.encode(out), 0, 0).finish();
+            return LogFrames.finish(hardState.encode(out), 0, 0).finish();
         }
     }
 
     /** What one sync made durable. An entry replaces any earlier one at its index, and all after that. */
-    record Write(Pledge pledge, long commitIndex, List<LogEntry> entries) {}
+    record Write(HardState hardState, long commitIndex, List<LogEntry> entries) {}
 
     /** What follows a segment's last whole frame. */
     enum Ending {
@@ -104,7 +104,7 @@ final class Segment implements LogEntry.Home, AutoCloseable {
         if (version < 1 || version > VERSION || in.number() != group) {
             throw unusable(name + " is not a log of group " + group + " in a format up to " + VERSION);
         }
-        Header header = new Header(group, in.number(), in.number(), in.number(), Pledge.decode(in));
+        Header header = new Header(group, in.number(), in.number(), in.number(), HardState.decode(in));
         Segment segment = new Segment(name, folder.open(name.toString()), header);
         segment.isOldFormat = version < VERSION;
         return segment;
@@ -165,7 +165,7 @@ final class Segment implements LogEntry.Home, AutoCloseable {
 
     /** @param spare where the frame is put together */
     void append(Write write, Encoder spare) {
-        Encoder out = write.pledge.encode(LogFrames.start(spare)).number(write.commitIndex);
+        Encoder out = write.hardState.encode(LogFrames.start(spare)).number(write.commitIndex);
         for (LogEntry entry : write.entries) {
             entry.encodeHead(out.number(entry.index())).number(entry.length()).raw(entry.payload(), 0, entry.length());
             place(entry, (int) end + out.size() - entry.length());
@@ -197,7 +197,7 @@ final class Segment implements LogEntry.Home, AutoCloseable {
     }
 
     private Write decode(Decoder in, long frameEnd) {
-        Write write = new Write(Pledge.decode(in), in.number(), new ArrayList<>());
+        Write write = new Write(HardState.decode(in), in.number(), new ArrayList<>());
         while (in.remaining() > 0) {
             LogEntry entry = LogEntry.decode(in.number(), in);
             place(entry, (int) frameEnd - in.remaining() - entry.length());

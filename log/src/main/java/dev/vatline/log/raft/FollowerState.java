@@ -28,7 +28,7 @@ final class FollowerState {
 
     FollowerState(int leader, Persistence disk, Peers peers) {
         this.leader = leader;
-        this.term = disk.pledge().term();
+        this.term = disk.hardState().term();
         this.disk = disk;
         this.log = disk.log();
         this.peers = peers;
@@ -75,7 +75,7 @@ final class FollowerState {
 
     void acknowledge(boolean hasRoom, Supplier<Readiness> readiness) {
         long syncedIndex = hasRoom ? Math.min(matchedIndex, disk.syncedIndex()) : reportedIndex;
-        if (disk.isPledgeSynced() && (isAnswerDue || syncedIndex > reportedIndex)) {
+        if (disk.isHardStateSynced() && (isAnswerDue || syncedIndex > reportedIndex)) {
             reportedIndex = syncedIndex;
             isAnswerDue = false;
             hasUnansweredAppend = false;

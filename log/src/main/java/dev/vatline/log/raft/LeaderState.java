@@ -48,7 +48,7 @@ public final class LeaderState {
     /** @param survivors those who elected this replica in place of a majority, or none */
     LeaderState(int self, Persistence disk, Peers peers, long commitIndex, List<Integer> survivors) {
         this.self = self;
-        this.term = disk.pledge().term();
+        this.term = disk.hardState().term();
         this.disk = disk;
         this.log = disk.log();
         this.peers = peers;
@@ -198,7 +198,7 @@ public final class LeaderState {
 
     /** A lone voter leads before its term is synced, and must not show that term to others until it is. */
     void send(int member, int epoch, LogPosition previous, List<LogEntry> entries) {
-        if (!hasEnded && disk.isPledgeSynced()) {
+        if (!hasEnded && disk.isHardStateSynced()) {
             peers.send(member, new Append(term, epoch, previous, commitIndex, neededAfter, entries));
         }
     }

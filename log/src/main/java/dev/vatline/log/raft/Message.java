@@ -52,9 +52,9 @@ public sealed interface Message {
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
     record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}
 
-    record Canvass(int term, Round round, LogPosition last) implements Election {}
+    record VoteRequest(int term, Round round, LogPosition last) implements Election {}
 
-    record Ballot(int term, boolean isPoll, boolean isGranted) implements Election {}
+    record VoteResponse(int term, boolean isPoll, boolean isGranted) implements Election {}
 
     /** Tells a follower that has all of the log to stand now. */
     record TakeOver(int term, LogPosition last) implements Election {}
@@ -91,7 +91,7 @@ public sealed interface Message {
          */
         public boolean isSupersededBy(Answer other) {
             return last.term() > 0
-                    && !Pledge.isOverrideBetween(other.last.term(), last.term())
+                    && !HardState.isOverrideBetween(other.last.term(), last.term())
                     && members.all().size() == 1
                     && other.members.index() > members.index()
                     && !other.members.voters().equals(members.voters());

@@ -7,8 +7,8 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
-import dev.vatline.log.raft.Message.Ballot;
-import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.VoteResponse;
+import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
@@ -44,9 +44,9 @@ public final class Packets {
                         .number(readiness.answers());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
-            case Canvass(int term, Round round, LogPosition last) ->
+            case VoteRequest(int term, Round round, LogPosition last) ->
                 last.encode(start(3).number(term).choice(round));
-            case Ballot(int term, boolean isPoll, boolean isGranted) ->
+            case VoteResponse(int term, boolean isPoll, boolean isGranted) ->
                 start(4).number(term).flag(isPoll).flag(isGranted);
             case TakeOver(int term, LogPosition last) -> last.encode(start(5).number(term));
             case Ask(long nonce) -> start(6).number(nonce);
@@ -92,8 +92,8 @@ public final class Packets {
                         new Readiness(
                                 in.flag(), in.choice(FITNESSES), in.number(), in.number(), in.amount(), in.amount()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
-            case 3 -> new Canvass(in.count(), in.choice(Round.values()), LogPosition.decode(in));
-            case 4 -> new Ballot(in.count(), in.flag(), in.flag());
+            case 3 -> new VoteRequest(in.count(), in.choice(Round.values()), LogPosition.decode(in));
+            case 4 -> new VoteResponse(in.count(), in.flag(), in.flag());
             case 5 -> new TakeOver(in.count(), LogPosition.decode(in));
             case 6 -> new Ask(in.number());
             case 7 -> decodeAnswer(in);

@@ -5,14 +5,14 @@ public interface Persistence {
     /** Every entry, synced or not. */
     Log log();
 
-    Pledge pledge();
+    HardState hardState();
 
-    void setPledge(Pledge pledge);
+    void setHardState(HardState hardState);
 
     /** Adds an entry in place of any at its index or after. */
     void append(LogEntry entry);
 
-    boolean isPledgeSynced();
+    boolean isHardStateSynced();
 
     long syncedIndex();
 

@@ -2,8 +2,8 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
-import dev.vatline.log.raft.Message.Ballot;
-import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.VoteResponse;
+import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A candidate first polls the voters, which changes nobody's term. A replica that still hears a leader supports no
  * candidate, unless that leader asked for the election. So one member's trouble cannot depose a leader that serves the
- * others. Whatever is said in an election is sent only after the sender's log and pledge are synced.
+ * others. Whatever is said in an election is sent only after the sender's log and hard state are synced.
  */
 public final class Raft {
     public static final int NOBODY = -1;
@@ -35,7 +35,7 @@ public final class Raft {
         }
     }
 
-    private record Poll(int member, Canvass canvass) {}
+    private record Poll(int member, VoteRequest voteRequest) {}
 
     private final int self;
     private final Persistence disk;
@@ -82,7 +82,7 @@ public final class Raft {
     }
 
     public int term() {
-        return disk.pledge().term();
+        return disk.hardState().term();
     }
 
     /** Who leads this term, as far as this replica knows and can still hear, or {@link #NOBODY}. */
@@ -132,8 +132,8 @@ public final class Raft {
     private void seekLeader() {
         Poll early = earlyPoll;
         loseLeader();
-        if (early != null && wouldSupport(early.canvass)) {
-            answerPoll(early.member, early.canvass);
+        if (early != null && wouldSupport(early.voteRequest)) {
+            answerPoll(early.member, early.voteRequest);
         } else {
             poll();
         }
@@ -225,9 +225,9 @@ public final class Raft {
     public void receive(int member, Election message) {
         rules.heard(member, message);
         switch (message) {
-            case Canvass canvass when canvass.round() == Round.POLL -> answerPoll(member, canvass);
-            case Canvass canvass -> answerVote(member, canvass);
-            case Ballot ballot -> count(member, ballot);
+            case VoteRequest voteRequest when voteRequest.round() == Round.POLL -> answerPoll(member, voteRequest);
+            case VoteRequest voteRequest -> answerVote(member, voteRequest);
+            case VoteResponse voteResponse -> count(member, voteResponse);
             case TakeOver(int term, LogPosition last) -> {
                 if (term == term() && last.equals(log.last()) && mayStand()) {
                     stand(Round.HANDOVER);
@@ -257,7 +257,7 @@ public final class Raft {
     private void poll() {
         if (mayStand()) {
             awaitElection();
-            canvass(Round.POLL, term() + 1);
+            voteRequest(Round.POLL, term() + 1);
         } else {
             ticksLeft = 0;
         }
@@ -269,27 +269,27 @@ public final class Raft {
         }
         learnTerm(term() + 1);
         voteFor(self);
-        canvass(round, term());
+        voteRequest(round, term());
     }
 
-    private void canvass(Round round, int term) {
+    private void voteRequest(Round round, int term) {
         campaign = new Campaign(round, new ArrayList<>(List.of(self)));
-        Canvass canvass = new Canvass(term, round, log.last());
+        VoteRequest voteRequest = new VoteRequest(term, round, log.last());
         Stream.concat(log.members().voters().stream(), rules.survivors().stream())
                 .distinct()
                 .filter(member -> member != self)
-                .forEach(member -> sendAfterSync(member, canvass));
+                .forEach(member -> sendAfterSync(member, voteRequest));
         tally(campaign);
     }
 
-    private void answerPoll(int member, Canvass canvass) {
-        boolean isGranted = !hasLiveLeader() && wouldSupport(canvass);
+    private void answerPoll(int member, VoteRequest voteRequest) {
+        boolean isGranted = !hasLiveLeader() && wouldSupport(voteRequest);
         if (isGranted) {
-            yieldTo(member, canvass);
+            yieldTo(member, voteRequest);
         } else if (leader != NOBODY) {
-            earlyPoll = new Poll(member, canvass);
+            earlyPoll = new Poll(member, voteRequest);
         }
-        sendAfterSync(member, new Ballot(isGranted ? canvass.term() : term(), true, isGranted));
+        sendAfterSync(member, new VoteResponse(isGranted ? voteRequest.term() : term(), true, isGranted));
     }
 
     /**
@@ -297,38 +297,38 @@ public final class Raft {
      * two whose polls cross, the one with the lesser log or else the higher number. It does so once for each leader or
      * term that is lost, since the other may be unable to hear its answers.
      */
-    private void yieldTo(int member, Canvass canvass) {
-        boolean isOutranked = log.last().isBehind(canvass.last()) || member < self;
+    private void yieldTo(int member, VoteRequest voteRequest) {
+        boolean isOutranked = log.last().isBehind(voteRequest.last()) || member < self;
         if (!hasYielded && (campaign == null || (campaign.isPoll() && isOutranked))) {
             hasYielded = true;
             loseLeader();
         }
     }
 
-    private void answerVote(int member, Canvass canvass) {
-        if (canvass.round() == Round.HANDOVER) {
-            learnTerm(canvass.term());
-        } else if (canvass.term() > term() && !hasLiveLeader()) {
+    private void answerVote(int member, VoteRequest voteRequest) {
+        if (voteRequest.round() == Round.HANDOVER) {
+            learnTerm(voteRequest.term());
+        } else if (voteRequest.term() > term() && !hasLiveLeader()) {
             patience.electionBegan();
-            learnTerm(canvass.term());
+            learnTerm(voteRequest.term());
         }
-        int vote = disk.pledge().vote();
-        boolean isGranted = canvass.term() == term() && (vote == NOBODY || vote == member) && mayBack(canvass.last());
+        int vote = disk.hardState().vote();
+        boolean isGranted = voteRequest.term() == term() && (vote == NOBODY || vote == member) && mayBack(voteRequest.last());
         if (isGranted) {
             voteFor(member);
         }
-        sendAfterSync(member, new Ballot(term(), false, isGranted));
+        sendAfterSync(member, new VoteResponse(term(), false, isGranted));
     }
 
-    private void count(int member, Ballot ballot) {
-        if (!ballot.isGranted()) {
-            learnTerm(ballot.term());
+    private void count(int member, VoteResponse voteResponse) {
+        if (!voteResponse.isGranted()) {
+            learnTerm(voteResponse.term());
         }
         if (campaign == null) {
             return;
         }
         int term = campaign.isPoll() ? term() + 1 : term();
-        if (ballot.isGranted() && ballot.isPoll() == campaign.isPoll() && ballot.term() == term) {
+        if (voteResponse.isGranted() && voteResponse.isPoll() == campaign.isPoll() && voteResponse.term() == term) {
             campaign.supporters.add(member);
         }
         tally(campaign);
@@ -351,7 +351,7 @@ public final class Raft {
         }
     }
 
-    private boolean wouldSupport(Canvass poll) {
+    private boolean wouldSupport(VoteRequest poll) {
         return poll.term() > term() && mayBack(poll.last());
     }
 
@@ -371,7 +371,7 @@ public final class Raft {
 
     private void learnTerm(int term) {
         if (term > term()) {
-            disk.setPledge(new Pledge(term, NOBODY, disk.pledge().isImpaired()));
+            disk.setHardState(new HardState(term, NOBODY, disk.hardState().isImpaired()));
             following = null;
             hasYielded = false;
             loseLeader();
@@ -379,7 +379,7 @@ public final class Raft {
     }
 
     private void voteFor(int member) {
-        disk.setPledge(new Pledge(term(), member, disk.pledge().isImpaired()));
+        disk.setHardState(new HardState(term(), member, disk.hardState().isImpaired()));
         if (leader == NOBODY) {
             campaign = null;
             awaitElection();

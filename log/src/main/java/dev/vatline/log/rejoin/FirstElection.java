@@ -1,7 +1,7 @@
 package dev.vatline.log.rejoin;
 
-import dev.vatline.log.raft.Message.Ballot;
-import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.VoteResponse;
+import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.TakeOver;
@@ -20,8 +20,8 @@ final class FirstElection {
 
     void heard(int member, Election message) {
         boolean hasTerm = switch (message) {
-            case Canvass canvass -> canvass.round() != Round.POLL;
-            case Ballot ballot -> !ballot.isPoll() && ballot.term() > 0;
+            case VoteRequest voteRequest -> voteRequest.round() != Round.POLL;
+            case VoteResponse voteResponse -> !voteResponse.isPoll() && voteResponse.term() > 0;
             case TakeOver _ -> true;
         };
         joined.add(member);

@@ -6,7 +6,7 @@ import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.HardState;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -133,10 +133,10 @@ public final class RejoinCheck {
     }
 
     /** What the replica must record before it takes part. */
-    public Pledge pledge(Pledge found) {
+    public HardState hardState(HardState found) {
         int term = answers.all().mapToInt(Answer::term).max().orElseThrow();
         int vote = term == found.term() && found.vote() >= 0 ? found.vote() : self;
-        return new Pledge(term, vote, own.isImpaired());
+        return new HardState(term, vote, own.isImpaired());
     }
 
     /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */

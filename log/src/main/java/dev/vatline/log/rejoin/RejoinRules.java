@@ -41,7 +41,7 @@ public final class RejoinRules implements ElectionRules {
     /** A term shows that every founder has joined, so from then on only the vote waits for them. */
     @Override
     public boolean mayWin(boolean isPoll) {
-        return (isPoll && disk.pledge().term() > 0) || absentFounders().isEmpty();
+        return (isPoll && disk.hardState().term() > 0) || absentFounders().isEmpty();
     }
 
     @Override
@@ -59,7 +59,7 @@ public final class RejoinRules implements ElectionRules {
                 || !voters().contains(self)) {
             return List.of();
         }
-        return firstElection.absent(otherVoters(), disk.pledge().term());
+        return firstElection.absent(otherVoters(), disk.hardState().term());
     }
 
     private List<Integer> otherVoters() {

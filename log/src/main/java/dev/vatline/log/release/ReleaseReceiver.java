@@ -81,7 +81,7 @@ public final class ReleaseReceiver {
 
     /** Copies prove a commit only in the leader's own term. In a later one, this replica may have voted without the batch. */
     private boolean isOfThisTerm(LogPosition batch) {
-        return batch.term() == disk.pledge().term();
+        return batch.term() == disk.hardState().term();
     }
 
     /** The log is the present leader's from any entry of that leader's term backward. */

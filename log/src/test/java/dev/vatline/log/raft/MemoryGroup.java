@@ -97,7 +97,7 @@ final class MemoryGroup {
                 changed <= log.base().index() || log.entry(changed).kind() == LogEntry.Kind.MEMBERS,
                 "the members name an entry that is not theirs");
         // A lone voter that crashes before its term is synced has shown that term to nobody.
-        if (leading != null && replica.isPledgeSynced()) {
+        if (leading != null && replica.isHardStateSynced()) {
             require(leaders.computeIfAbsent(raft.term(), _ -> leading).equals(leading), "a term has two leaders");
         }
         for (long index = LogPosition.ORIGIN.index() + 1; index <= raft.commitIndex(); index++) {

@@ -31,8 +31,8 @@ final class MemoryReplica implements Persistence, ElectionRules {
     private final RandomGenerator random;
     private final Log log;
     private final List<Runnable> waiters = new ArrayList<>();
-    private Pledge pledge = new Pledge(0, Raft.NOBODY, false);
-    private Pledge syncedPledge = pledge;
+    private HardState hardState = new HardState(0, Raft.NOBODY, false);
+    private HardState syncedHardState = hardState;
     private long syncedIndex = LogPosition.ORIGIN.index();
     private long recordedCommit = syncedIndex;
 
@@ -47,7 +47,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     /** Loses whatever is not synced. */
     void restart() {
         log.truncateAfter(syncedIndex);
-        pledge = syncedPledge;
+        hardState = syncedHardState;
         waiters.clear();
         raft = new Raft(id, this, peers, this, random);
         raft.start(false);
@@ -87,7 +87,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     void sync() {
-        syncedPledge = pledge;
+        syncedHardState = hardState;
         syncedIndex = log.lastIndex();
         recordedCommit = raft.commitIndex();
         waiters.forEach(Runnable::run);
@@ -105,13 +105,13 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
-    public Pledge pledge() {
-        return pledge;
+    public HardState hardState() {
+        return hardState;
     }
 
     @Override
-    public void setPledge(Pledge next) {
-        pledge = next;
+    public void setHardState(HardState next) {
+        hardState = next;
     }
 
     @Override
@@ -124,8 +124,8 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
-    public boolean isPledgeSynced() {
-        return pledge.equals(syncedPledge);
+    public boolean isHardStateSynced() {
+        return hardState.equals(syncedHardState);
     }
 
     @Override

@@ -32,8 +32,8 @@ final class PacketsTest {
             new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2)),
             new Message.Release(new LogPosition(302, 5), -7, List.of(new byte[] {1, 2}, new byte[0])),
             new Message.Mismatch(5, 2, 300, 17),
-            new Message.Canvass(6, Message.Round.HANDOVER, POSITION),
-            new Message.Ballot(6, true, false),
+            new Message.VoteRequest(6, Message.Round.HANDOVER, POSITION),
+            new Message.VoteResponse(6, true, false),
             new Message.TakeOver(5, POSITION),
             new Message.Ask(-77),
             new Message.Answer(
@@ -53,10 +53,10 @@ final class PacketsTest {
     }
 
     @Test
-    void aPledgeSurvivesItsEncoding() {
-        for (Pledge pledge : List.of(new Pledge(0, Raft.NOBODY, false), new Pledge(7, 0, false).impaired(true))) {
-            assertThat(Pledge.decode(new Decoder(pledge.encode(new Encoder()).finish())))
-                    .isEqualTo(pledge);
+    void aHardStateSurvivesItsEncoding() {
+        for (HardState hardState : List.of(new HardState(0, Raft.NOBODY, false), new HardState(7, 0, false).impaired(true))) {
+            assertThat(HardState.decode(new Decoder(hardState.encode(new Encoder()).finish())))
+                    .isEqualTo(hardState);
         }
     }
 

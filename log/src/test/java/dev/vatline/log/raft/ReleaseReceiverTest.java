@@ -57,7 +57,7 @@ class ReleaseReceiverTest {
     }
 
     private void enterTerm(int term) {
-        disk.setPledge(new Pledge(term, Raft.NOBODY, false));
+        disk.setHardState(new HardState(term, Raft.NOBODY, false));
     }
 
     private void appendBatch() {

@@ -2,8 +2,8 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
-import dev.vatline.log.raft.Message.Ballot;
-import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.VoteResponse;
+import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.TakeOver;
 import java.util.ArrayList;
@@ -137,7 +137,7 @@ final class Script {
             replica.append(presets.computeIfAbsent(
                     index + "@" + term, _ -> new LogEntry(index, term, LogEntry.Kind.BATCH, new byte[1])));
         }
-        replica.setPledge(new Pledge(terms.getLast(), Raft.NOBODY, false));
+        replica.setHardState(new HardState(terms.getLast(), Raft.NOBODY, false));
     }
 
     private static String show(MemoryReplica replica) {
@@ -186,9 +186,9 @@ final class Script {
                 "appended t%d e%d, matched %d, synced %d".formatted(term, epoch, matched, synced);
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 "mismatch t%d e%d at %d, try %d".formatted(term, epoch, index, suggested);
-            case Canvass(int term, var round, LogPosition last) ->
+            case VoteRequest(int term, var round, LogPosition last) ->
                 "%s? t%d, last %s".formatted(round.name().toLowerCase(Locale.ROOT), term, show(last));
-            case Ballot(int term, boolean isPoll, boolean isGranted) ->
+            case VoteResponse(int term, boolean isPoll, boolean isGranted) ->
                 "%s %s t%d".formatted(isPoll ? "poll" : "vote", isGranted ? "yes" : "no", term);
             case TakeOver(int term, LogPosition last) -> "take over t%d, last %s".formatted(term, show(last));
             default -> throw new AssertionError(message);

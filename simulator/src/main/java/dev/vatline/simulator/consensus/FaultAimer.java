@@ -43,7 +43,7 @@ public final class FaultAimer {
 
     private Optional<Moment> momentOf(Message message) {
         return switch (message) {
-            case Message.Ballot(int term, boolean isPoll, boolean isGranted)
+            case Message.VoteResponse(int term, boolean isPoll, boolean isGranted)
             when isGranted && !isPoll -> once(Moment.VOTE_GRANTED, term, 0);
             case Message.TakeOver takeOver -> once(Moment.HANDOVER, takeOver.term(), 0);
             case Message.SnapshotPart part -> once(Moment.SNAPSHOT_BEGUN, part.term(), part.epoch());

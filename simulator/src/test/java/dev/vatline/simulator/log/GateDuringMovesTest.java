@@ -64,18 +64,18 @@ final class GateDuringMovesTest {
     @Test
     void aVoteForANewcomerThatWasElectedUnheardIsNotGivenTwice() {
         SimulatedDisk.Image old = promoteBehindTheBacksOfBAndC();
-        byte[][] lateCanvass = new byte[1][];
+        byte[][] lateVoteRequest = new byte[1][];
         group.tap = (link, packet) -> {
             if (link.equals(List.of(NEWCOMER, B))
-                    && Packets.decode(packet) instanceof Message.Canvass canvass
-                    && canvass.round() == Message.Round.VOTE
-                    && lateCanvass[0] == null) {
-                lateCanvass[0] = packet;
+                    && Packets.decode(packet) instanceof Message.VoteRequest voteRequest
+                    && voteRequest.round() == Message.Round.VOTE
+                    && lateVoteRequest[0] == null) {
+                lateVoteRequest[0] = packet;
                 group.blocked.add(link);
             }
         };
         mend(NEWCOMER, B);
-        runUntil(() -> lateCanvass[0] != null);
+        runUntil(() -> lateVoteRequest[0] != null);
         group.run(10);
 
         restart(A, old);
@@ -85,7 +85,7 @@ final class GateDuringMovesTest {
         group.run(20);
         cut(A, B);
 
-        group.machine(B).deliver(NEWCOMER, lateCanvass[0]);
+        group.machine(B).deliver(NEWCOMER, lateVoteRequest[0]);
         group.run(3000);
         heal();
     }

@@ -202,8 +202,8 @@ final class GateStorm {
                 append.entries().stream()
                         .filter(entry -> entry.kind() == LogEntry.Kind.TERM || entry.kind() == LogEntry.Kind.MEMBERS)
                         .anyMatch(entry -> turningPoints.add(entry.position()));
-            case Message.Canvass canvass ->
-                canvass.round() != Message.Round.POLL && turningPoints.add(new LogPosition(0, canvass.term()));
+            case Message.VoteRequest voteRequest ->
+                voteRequest.round() != Message.Round.POLL && turningPoints.add(new LogPosition(0, voteRequest.term()));
             default -> false;
         };
     }

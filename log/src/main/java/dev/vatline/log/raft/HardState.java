@@ -9,14 +9,14 @@ import dev.vatline.base.Encoder;
  * @param vote whom it voted for in this term, or -1
  * @param isImpaired whether it started from an empty or damaged disk and has not caught up since
  */
-public record Pledge(int term, int vote, boolean isImpaired) {
-    public static final Pledge BLANK = new Pledge(0, -1, true);
+public record HardState(int term, int vote, boolean isImpaired) {
+    public static final HardState BLANK = new HardState(0, -1, true);
 
     private static final int UNHEARD_TERMS = 100_000;
     private static final int TERMS_APART = 100;
 
-    public static Pledge decode(Decoder in) {
-        return new Pledge(in.count(), in.count() - 1, in.flag());
+    public static HardState decode(Decoder in) {
+        return new HardState(in.count(), in.count() - 1, in.flag());
     }
 
     public Encoder encode(Encoder out) {
@@ -27,8 +27,8 @@ public record Pledge(int term, int vote, boolean isImpaired) {
      * Skips the terms that absent members may have led unheard. If one of them returned, its entries could not be told from
      * others of the same term and index. Term zero stays, since it shows that a group is new.
      */
-    public Pledge afterOverride(int member) {
-        return term == 0 ? this : new Pledge(termAfterOverride(term, member), -1, isImpaired);
+    public HardState afterOverride(int member) {
+        return term == 0 ? this : new HardState(termAfterOverride(term, member), -1, isImpaired);
     }
 
     /** Each member skips to a term of its own, in case it is only cut off from another that is overridden too. */
@@ -41,7 +41,7 @@ public record Pledge(int term, int vote, boolean isImpaired) {
         return later - earlier > UNHEARD_TERMS / 2;
     }
 
-    public Pledge impaired(boolean impaired) {
-        return new Pledge(term, vote, impaired);
+    public HardState impaired(boolean impaired) {
+        return new HardState(term, vote, impaired);
     }
 }
