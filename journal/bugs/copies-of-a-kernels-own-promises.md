@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** The limit goes by the worst placement, so it refuses some turns that would fit. Before there was a limit, 1,300 such calls took 4 s and 1,700 took 39 s when the owner and the recipient were each in another kernel. Over 838 are now refused.
 
-**Test.** `FreightTest.anUnresolvedPromiseWeighsMore*`.
+**Test.** `TurnSizeTest.anUnresolvedPromiseWeighsMore*`.

@@ -7,7 +7,7 @@ Found by: an independent tester (a model), on real nodes.
 **Cause.** Each message has its own copy of every reference that it leads to, and a ticket and a watch for each unresolved one. A turn's limit counted 8 bytes for that.
 Each call also lists the promises that its target came through. That list was pruned only as the promise settled, while they all still existed, and no limit counted it.
 
-**Fix.** `Freight` prunes a long list again when a turn or request is about to send it. It then weighs the copies and what is left of the lists against the node's heap, and the turn fails with `TooLarge` if they cannot fit.
+**Fix.** `TurnSize` prunes a long list again when a turn or request is about to send it. It then weighs the copies and what is left of the lists against the node's heap, and the turn fails with `TooLarge` if they cannot fit.
 A long list also counts towards its connection and its batch.
 
 | Three nodes, heaps of 512 MiB | Before | After |
@@ -21,4 +21,4 @@ Paging the sends was rejected on paper: a turn's effects commit together, and ea
 
 **Cost.** There is a new limit. Only a promise's home knows that it has retired, so a list from other kernels is shortened a round trip after the first turn that sends it. If that turn is too heavy it fails, and succeeds when tried again.
 
-**Test.** `FreightTest`.
+**Test.** `TurnSizeTest`.

@@ -10,4 +10,4 @@ Found by: an independent tester (a model), who read the code behind another bug.
 
 **Cost.** A hash of each long text. The format is unchanged.
 
-**Test.** `FreightTest.theCallsOnAFailedPromiseShareItsText`.
+**Test.** `TurnSizeTest.theCallsOnAFailedPromiseShareItsText`.

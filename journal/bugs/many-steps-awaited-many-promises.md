@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** The limit is 2.1 million pairs with 512 MiB. A step that is refused is parked, and runs on a larger heap.
 
-**Test.** `FreightTest.eachStepsWait*`.
+**Test.** `TurnSizeTest.eachStepsWait*`.

@@ -24,7 +24,7 @@ public final class Protocol {
     public final Exports exports;
     final Handles handles;
     public final CLists clists;
-    final Tabs tabs;
+    final LateCharges lateCharges;
     public final Transit transit;
     final Packing packing;
     public final UnseenResults unseen;
@@ -64,8 +64,8 @@ public final class Protocol {
 
         handles = new Handles(store, links, abandonments, aliases, homes, exports);
         clists = new CLists(store, handles);
-        tabs = new Tabs(store, settings.caps(), links);
-        transit = new Transit(store, handles, tabs);
+        lateCharges = new LateCharges(store, settings.caps(), links);
+        transit = new Transit(store, handles, lateCharges);
         unseen = new UnseenResults(links, handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, homes, clists, abandonments);
@@ -74,10 +74,10 @@ public final class Protocol {
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
         retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
-        replies = new Replies(store, links, handles, clists, tabs, transit, packing, places, failures);
+        replies = new Replies(store, links, handles, clists, lateCharges, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
-                store, links, handles, tabs, transit, places, replies, new Convoys(store, settings.convoyMessages()));
+                store, links, handles, lateCharges, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
                 store,
                 agenda,

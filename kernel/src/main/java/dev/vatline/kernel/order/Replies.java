@@ -25,7 +25,7 @@ public record Replies(
         Links links,
         Handles handles,
         CLists clists,
-        Tabs tabs,
+        LateCharges lateCharges,
         Transit transit,
         Packing packing,
         Places places,
@@ -59,7 +59,7 @@ public record Replies(
     /** {@code isBehind} asks the source to wait, since the vat that got the call has too many others. */
     public void credit(@Nullable Charge charge, boolean isBehind) {
         if (charge != null) {
-            tabs.credit(charge, isBehind);
+            lateCharges.credit(charge, isBehind);
         }
     }
 

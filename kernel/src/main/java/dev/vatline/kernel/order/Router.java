@@ -41,7 +41,7 @@ public final class Router {
     private final LostFrames lostFrames;
     private final Abandonments abandonments;
     private final Pruning pruning;
-    private final Tabs tabs;
+    private final LateCharges lateCharges;
     private long anomalies;
 
     Router(
@@ -73,7 +73,7 @@ public final class Router {
         this.lostFrames = protocol.lostFrames;
         this.abandonments = protocol.abandonments;
         this.pruning = protocol.pruning;
-        this.tabs = protocol.tabs;
+        this.lateCharges = protocol.lateCharges;
     }
 
     /** Takes a packet, which is final if it can no longer be taken back. */
@@ -166,7 +166,7 @@ public final class Router {
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
             case Frame.Debit debit -> connections.debit(debit);
-            case Frame.Debited debited -> tabs.hear(debited);
+            case Frame.Debited debited -> lateCharges.hear(debited);
             case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
             case MoveFrame move -> actOnMove(move);
         }

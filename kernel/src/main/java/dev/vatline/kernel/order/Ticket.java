@@ -8,7 +8,7 @@ import dev.vatline.kernel.frame.Copy;
 
 /** Who waits, in this kernel, for the answer to a watch that a giver sent for it. */
 sealed interface Ticket {
-    /** The copy is in a message that has not been delivered. Its answer goes on that call's {@linkplain Tabs tab}, if any. */
+    /** The copy is in a message that has not been delivered. Its answer goes on that call's {@linkplain LateCharges tab}, if any. */
     record Loose(Copy.OfPromise copy, long tab) implements Ticket {}
 
     /** The answer came first. It takes the copy's place when the message moves. */

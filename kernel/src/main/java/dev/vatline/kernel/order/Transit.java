@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class Transit {
     private final Store store;
     private final Handles handles;
-    private final Tabs tabs;
+    private final LateCharges lateCharges;
     private final Table<Ticket> tickets;
 
-    Transit(Store store, Handles handles, Tabs tabs) {
-        this.tabs = tabs;
+    Transit(Store store, Handles handles, LateCharges lateCharges) {
+        this.lateCharges = lateCharges;
         this.store = store;
         this.handles = handles;
         tickets = store.table(Space.TICKETS, Ticket::write, Ticket::read);
@@ -40,7 +40,7 @@ public final class Transit {
     }
 
     void admit(Call call) {
-        long tab = tabs.open(call.context().charge());
+        long tab = lateCharges.open(call.context().charge());
         if (call.steps().hasTickets()) {
             call.steps().toList().forEach(parcel -> admit(parcel.copies(), tab));
         }
@@ -68,7 +68,7 @@ public final class Transit {
                 return owned;
             }
             case Ticket.Loose(Copy.OfPromise copy, long tab) -> {
-                tabs.add(tab, ticket, answer.sizeBytes());
+                lateCharges.add(tab, ticket, answer.sizeBytes());
                 tickets.put(ticket, 0, new Ticket.Answered(answer));
                 handles.drop(handles.open(Handle.of(copy)));
             }

@@ -10,7 +10,7 @@ import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
-import dev.vatline.kernel.order.Freight;
+import dev.vatline.kernel.order.TurnSize;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Effects;
@@ -110,7 +110,7 @@ public final class Requests {
         Rights rights = new Rights(session, reach);
         Outcome.Failure breach = Rules.check(caps, actor, rights, request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {
-            breach = Freight.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
+            breach = TurnSize.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
         }
         if (breach == null) {
             breach = checkMethods(principal, request.acts());

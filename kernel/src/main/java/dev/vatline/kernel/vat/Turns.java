@@ -10,7 +10,7 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
-import dev.vatline.kernel.order.Freight;
+import dev.vatline.kernel.order.TurnSize;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
@@ -335,7 +335,7 @@ public final class Turns {
             }
             return breach != null
                     ? breach
-                    : Freight.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
+                    : TurnSize.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
         }
 
         /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */

@@ -3,7 +3,7 @@ package dev.vatline.node.ahead;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
-import dev.vatline.node.peer.Testament;
+import dev.vatline.node.peer.AbortedBatches;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -61,9 +61,9 @@ public final class AheadRows {
     }
 
     /** The last terms that have such a batch, newest first. */
-    List<Testament.End> lastEnds(int most) {
+    List<AbortedBatches.End> lastEnds(int most) {
         return rows.scan(new byte[] {SPACE, LAST_EARLY}, new byte[] {SPACE, LAST_EARLY + 1}, most, true).stream()
-                .map(row -> new Testament.End(
+                .map(row -> new AbortedBatches.End(
                         ByteBuffer.wrap(row.key()).getLong(2), Decoder.whole(row.value(), Decoder::amount)))
                 .toList();
     }

@@ -7,7 +7,7 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.Sender;
-import dev.vatline.node.peer.Testament;
+import dev.vatline.node.peer.AbortedBatches;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,8 +98,8 @@ final class AheadTerm {
         useRows(() -> rollback.recall(oldTerm));
     }
 
-    void take(Testament testament) {
-        rollback.take(testament);
+    void take(AbortedBatches aborted) {
+        rollback.take(aborted);
         advance();
     }
 
@@ -145,7 +145,7 @@ final class AheadTerm {
         if (loop.steadyMillis() - promptMillis < PROBLEM_MILLIS) {
             return "";
         }
-        if (rollback.owesTestament()) {
+        if (rollback.owesAbortedBatches()) {
             return "its last leader ran ahead, and it waits for the map to save what was taken back";
         }
         List<BatchId> awaited = isOpen ? finality.awaited() : rollback.awaited();
@@ -213,11 +213,11 @@ final class AheadTerm {
     }
 
     private void ask(List<BatchId> needs) {
-        if (loop.steadyMillis() >= askFromMillis && (!needs.isEmpty() || rollback.owesTestament())) {
+        if (loop.steadyMillis() >= askFromMillis && (!needs.isEmpty() || rollback.owesAbortedBatches())) {
             askFromMillis = loop.steadyMillis() + ASK_AGAIN_MILLIS;
             needs.forEach(fates::ask);
-            if (rollback.owesTestament()) {
-                fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, rollback.testament()));
+            if (rollback.owesAbortedBatches()) {
+                fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, rollback.aborted()));
             }
         }
     }

@@ -91,7 +91,7 @@ final class Fates {
     /** Asks every replica of the batch's kernel, since its leader may be gone. For one that is abandoned, it asks the keepers. */
     void ask(BatchId batch) {
         if (isAbandoned(batch.kernel())) {
-            tellKeepers(new PeerMessage.AskTestament(Charter.KEEPERS, kernel, batch.kernel()));
+            tellKeepers(new PeerMessage.AskAbortedBatches(Charter.KEEPERS, kernel, batch.kernel()));
             return;
         }
         Inquiry inquiry = new Inquiry(batch.kernel(), kernel, batch.term(), batch.number());

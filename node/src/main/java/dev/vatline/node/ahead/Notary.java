@@ -6,12 +6,12 @@ import dev.vatline.log.Leadership;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.node.peer.Testament;
+import dev.vatline.node.peer.AbortedBatches;
 import dev.vatline.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A keeper's side of the {@link Testament}s. The leader saves each kernel's latest, and gives it out once that kernel has
+ * A keeper's side of the {@link AbortedBatches}. The leader saves each kernel's latest, and gives it out once that kernel has
  * been abandoned. From then on it takes no other, so that everyone who asks gets the same answer.
  */
 final class Notary {
@@ -46,25 +46,25 @@ final class Notary {
         log = null;
     }
 
-    void take(int node, Testament testament) {
-        if (log != null && testament.kernel() < self.map().kernels().size() && !self.isAbandoned(testament.kernel())) {
-            save(log, testament);
-            log.commit(() -> tell(node, new PeerMessage.Witnessed(testament.kernel(), testament.term())));
+    void take(int node, AbortedBatches aborted) {
+        if (log != null && aborted.kernel() < self.map().kernels().size() && !self.isAbandoned(aborted.kernel())) {
+            save(log, aborted);
+            log.commit(() -> tell(node, new PeerMessage.Witnessed(aborted.kernel(), aborted.term())));
         }
     }
 
-    void take(int node, PeerMessage.AskTestament question) {
+    void take(int node, PeerMessage.AskAbortedBatches question) {
         if (log != null && self.isAbandoned(question.lost())) {
-            Testament testament = saved(log, question.lost());
-            log.confirm(() -> tell(node, new PeerMessage.Testified(question.from(), testament)));
+            AbortedBatches aborted = saved(log, question.lost());
+            log.confirm(() -> tell(node, new PeerMessage.Testified(question.from(), aborted)));
         }
     }
 
-    private void save(Leadership leadership, Testament testament) {
-        if (testament.term() > saved(leadership, testament.kernel()).term()) {
+    private void save(Leadership leadership, AbortedBatches aborted) {
+        if (aborted.term() > saved(leadership, aborted.kernel()).term()) {
             Encoder row = new Encoder();
-            testament.write(row);
-            leadership.rows().put(rowOf(testament.kernel()), row.finish());
+            aborted.write(row);
+            leadership.rows().put(rowOf(aborted.kernel()), row.finish());
         }
     }
 
@@ -72,9 +72,9 @@ final class Notary {
         post.send(node, Lane.LINKS, message, false);
     }
 
-    private static Testament saved(Leadership leadership, int kernel) {
+    private static AbortedBatches saved(Leadership leadership, int kernel) {
         byte[] row = leadership.rows().get(rowOf(kernel));
-        return row == null ? Testament.empty(kernel) : Decoder.whole(row, Testament::read);
+        return row == null ? AbortedBatches.empty(kernel) : Decoder.whole(row, AbortedBatches::read);
     }
 
     private static byte[] rowOf(int kernel) {

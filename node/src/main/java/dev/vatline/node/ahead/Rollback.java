@@ -2,7 +2,7 @@ package dev.vatline.node.ahead;
 
 import dev.vatline.log.Leadership;
 import dev.vatline.node.ahead.AheadRows.Undo;
-import dev.vatline.node.peer.Testament;
+import dev.vatline.node.peer.AbortedBatches;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,15 +15,15 @@ import java.util.stream.Stream;
  * leaders never wait for each other.
  *
  * <p>If it finds an {@link AheadFlag} up, neighbours may have run batches that its log lacks. It calls those dead, and opens the
- * kernel, only once the keepers have saved that in its {@link Testament}. Otherwise the kernel could be lost with that
+ * kernel, only once the keepers have saved that in its {@link AbortedBatches}. Otherwise the kernel could be lost with that
  * knowledge, and a neighbour would keep the first run of a turn that had run again.
  *
  * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. They may already have had effects
- * elsewhere, unless its {@link Testament} calls them dead or one of their {@link Causes} is, so those are asked for instead.
+ * elsewhere, unless its {@link AbortedBatches} calls them dead or one of their {@link Causes} is, so those are asked for instead.
  * Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
  */
 final class Rollback {
-    /** A testament speaks of at most this many terms that ran ahead. */
+    /** A list of aborted batches speaks of at most this many terms that ran ahead. */
     private static final int MOST_ENDS = 1_024;
 
     private final Leadership log;
@@ -34,14 +34,14 @@ final class Rollback {
     /** The kernels that were seen to be gone, and whether this replica has been confirmed as leader since. */
     private final Map<Integer, Boolean> gone = new HashMap<>();
 
-    private final Map<Integer, Testament> testaments = new HashMap<>();
+    private final Map<Integer, AbortedBatches> abortedByKernel = new HashMap<>();
 
     private List<Undo> undos;
 
     /** How many of them are known to be final. */
     private int finals;
 
-    private boolean owesTestament;
+    private boolean owesAbortedBatches;
 
     Rollback(Leadership log, long term, Fates fates) {
         this.log = log;
@@ -49,7 +49,7 @@ final class Rollback {
         this.fates = fates;
         rows = new AheadRows(log.rows());
         undos = rows.undos();
-        owesTestament = rows.isFlagUp();
+        owesAbortedBatches = rows.isFlagUp();
         fates.askedTerms().forEach(this::recall);
     }
 
@@ -58,17 +58,17 @@ final class Rollback {
         if (!undos.isEmpty()) {
             decideUndos();
         }
-        return undos.isEmpty() && !owesTestament;
+        return undos.isEmpty() && !owesAbortedBatches;
     }
 
-    boolean owesTestament() {
-        return owesTestament;
+    boolean owesAbortedBatches() {
+        return owesAbortedBatches;
     }
 
-    /** The keepers have saved this term's testament. */
+    /** The keepers have saved this term's list of aborted batches. */
     void witnessed() {
-        if (owesTestament) {
-            owesTestament = false;
+        if (owesAbortedBatches) {
+            owesAbortedBatches = false;
             rows.lowerFlagsThrough(term - 1);
             log.commit(() -> {});
             fates.askedTerms().forEach(this::recall);
@@ -109,19 +109,19 @@ final class Rollback {
             long last = rows.lastEarly(oldTerm);
             boolean isUndecided = finals < undos.size() && undos.getFirst().term() == oldTerm;
             long finalThrough = isUndecided ? Math.min(last, undos.get(finals).number() - 1) : last;
-            fates.decide(oldTerm, finalThrough, owesTestament ? Fates.OPEN : last);
+            fates.decide(oldTerm, finalThrough, owesAbortedBatches ? Fates.OPEN : last);
         }
     }
 
     /** Takes the keepers' word on an abandoned kernel. */
-    void take(Testament testament) {
-        testaments.put(testament.kernel(), testament);
+    void take(AbortedBatches aborted) {
+        abortedByKernel.put(aborted.kernel(), aborted);
     }
 
     /** This kernel's own. It need not await the rollback: a batch that dies of a need has that among its {@link Causes}. */
-    Testament testament() {
-        List<Testament.End> ends = rows.lastEnds(MOST_ENDS);
-        return new Testament(
+    AbortedBatches aborted() {
+        List<AbortedBatches.End> ends = rows.lastEnds(MOST_ENDS);
+        return new AbortedBatches(
                 fates.kernel, ends.size() < MOST_ENDS ? 0 : ends.getLast().term(), term, ends);
     }
 
@@ -140,14 +140,14 @@ final class Rollback {
     private boolean countsAsFinal(BatchId need) {
         return fates.isFinal(need)
                 || (gone.getOrDefault(need.kernel(), false)
-                        && (testaments.containsKey(need.kernel()) || !fates.isAbandoned(need.kernel()))
+                        && (abortedByKernel.containsKey(need.kernel()) || !fates.isAbandoned(need.kernel()))
                         && !isDead(need));
     }
 
     private boolean isDead(BatchId need) {
-        Testament testament = testaments.get(need.kernel());
+        AbortedBatches aborted = abortedByKernel.get(need.kernel());
         return fates.isDead(need)
-                || (testament != null && !fates.isFinal(need) && testament.isDead(need.term(), need.number()));
+                || (aborted != null && !fates.isFinal(need) && aborted.isDead(need.term(), need.number()));
     }
 
     /** Undoes the dead batches in one commit. The kernel can open at once, since its own batches come after that one. */

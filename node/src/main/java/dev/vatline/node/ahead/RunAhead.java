@@ -116,12 +116,12 @@ public final class RunAhead {
         fates.take(sender.node(), inquiry);
     }
 
-    public void take(Sender sender, PeerMessage.OfTestaments message) {
+    public void take(Sender sender, PeerMessage.OfAbortedBatches message) {
         switch (message) {
-            case PeerMessage.AskTestament question -> notary.take(sender.node(), question);
+            case PeerMessage.AskAbortedBatches question -> notary.take(sender.node(), question);
             case PeerMessage.Testified it
-            when it.group() == Charter.KEEPERS -> notary.take(sender.node(), it.testament());
-            case PeerMessage.Testified it when leading != null -> leading.take(it.testament());
+            when it.group() == Charter.KEEPERS -> notary.take(sender.node(), it.aborted());
+            case PeerMessage.Testified it when leading != null -> leading.take(it.aborted());
             case PeerMessage.Witnessed it when leading != null -> leading.witnessed(it.term());
             case PeerMessage.Testified _, PeerMessage.Witnessed _ -> {}
         }

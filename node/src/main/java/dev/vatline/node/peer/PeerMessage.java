@@ -167,16 +167,16 @@ public sealed interface PeerMessage {
     record Inquiry(int group, int from, long term, long number) implements ForGroup {}
 
     /** Between a kernel and the keepers. */
-    sealed interface OfTestaments extends ForGroup, Occasional {}
+    sealed interface OfAbortedBatches extends ForGroup, Occasional {}
 
     /** From a kernel's new leader to the keepers, or from them to a kernel that has asked. */
-    record Testified(int group, Testament testament) implements OfTestaments {}
+    record Testified(int group, AbortedBatches aborted) implements OfAbortedBatches {}
 
-    /** The keepers have saved the testament of this term. */
-    record Witnessed(int group, long term) implements OfTestaments {}
+    /** The keepers have saved the list of aborted batches of this term. */
+    record Witnessed(int group, long term) implements OfAbortedBatches {}
 
-    /** Kernel {@code from} asks the keepers for an abandoned kernel's testament. */
-    record AskTestament(int group, int from, int lost) implements OfTestaments {}
+    /** Kernel {@code from} asks the keepers for an abandoned kernel's list of aborted batches. */
+    record AskAbortedBatches(int group, int from, int lost) implements OfAbortedBatches {}
 
     /**
      * One packet between a group's replicas.

@@ -51,7 +51,7 @@ public final class Records {
             given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
             given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
             given(Progress.class, Progress::write, Progress::read),
-            given(Testament.class, Testament::write, Testament::read),
+            given(AbortedBatches.class, AbortedBatches::write, AbortedBatches::read),
             given(Culprit.class, Culprit::write, Culprit::read),
             given(Backlog.class, Backlog::write, Backlog::read));
 

@@ -224,7 +224,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
             case PeerMessage.Notice notice -> ahead.take(notice);
             case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
-            case PeerMessage.OfTestaments word -> ahead.take(sender, word);
+            case PeerMessage.OfAbortedBatches word -> ahead.take(sender, word);
             case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;

@@ -270,7 +270,7 @@ class RunAheadTest {
                 .isEqualTo(2);
     }
 
-    /** Kernel 5 never hears that the batch was final, and the new leader's testament names its term. */
+    /** Kernel 5 never hears that the batch was final, and the new leader's list of aborted batches names its term. */
     @Test
     void whatItHadKeptIsKeptThere() {
         warm();

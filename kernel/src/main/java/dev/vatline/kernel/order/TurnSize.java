@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * has its own copy of every reference that it leads to, and of the path by which each promise among them, or its target, has settled.
  * Each step is noted with every promise that it waits for.
  */
-public final class Freight {
+public final class TurnSize {
     private static final int COPY_BYTES = 100;
 
     /** The copy of an unresolved promise also has a ticket, and a frame that watches it. */
@@ -41,7 +41,7 @@ public final class Freight {
     private @Nullable Map<Long, Integer> longPathBytes;
     private long bytes;
 
-    private Freight(Protocol protocol, long holder, long mostBytes) {
+    private TurnSize(Protocol protocol, long holder, long mostBytes) {
         clists = protocol.clists;
         handles = protocol.handles;
         pruning = protocol.pruning;
@@ -52,27 +52,27 @@ public final class Freight {
     /** Shortens the long paths that lawful acts would send. Returns a failure if the acts are too heavy all the same. */
     public static Outcome.@Nullable Failure check(
             Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
-        Freight freight = new Freight(protocol, holder, mostBytes);
+        TurnSize turnSize = new TurnSize(protocol, holder, mostBytes);
         long lastResult = Names.NONE;
-        for (int i = 0; i < acts.size() && freight.bytes <= mostBytes; i++) {
+        for (int i = 0; i < acts.size() && turnSize.bytes <= mostBytes; i++) {
             switch (acts.get(i)) {
                 case Act.Send send -> {
                     if (send.target() != lastResult) {
-                        freight.addPath(send.target());
+                        turnSize.addPath(send.target());
                     }
                     lastResult = send.result();
-                    freight.addCopies(send.message().references());
+                    turnSize.addCopies(send.message().references());
                 }
-                case Act.Resolve resolve -> freight.addCopies(resolve.outcome().references());
-                case Act.Answer answer -> freight.addCopies(answer.outcome().references());
-                case Act.Await await -> freight.addWaiters(await.promises());
+                case Act.Resolve resolve -> turnSize.addCopies(resolve.outcome().references());
+                case Act.Answer answer -> turnSize.addCopies(answer.outcome().references());
+                case Act.Await await -> turnSize.addWaiters(await.promises());
                 default -> {}
             }
         }
-        freight.addCopies(outcome.references());
-        return freight.bytes > mostBytes
+        turnSize.addCopies(outcome.references());
+        return turnSize.bytes > mostBytes
                 ? Errors.overLimit(
-                        "the memory in bytes for the references that are sent or awaited", freight.bytes, mostBytes)
+                        "the memory in bytes for the references that are sent or awaited", turnSize.bytes, mostBytes)
                 : null;
     }
 

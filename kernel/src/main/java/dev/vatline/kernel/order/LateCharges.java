@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a call has a row in the kernel where it is. That kernel asks the source to count each answer, and adds it to what it
  * will credit only once the source says that it has. So no credit can overtake its debit, whichever way they go.
  */
-final class Tabs {
+final class LateCharges {
     private final Store store;
     private final Caps caps;
     private final Links links;
@@ -30,7 +30,7 @@ final class Tabs {
     /** A row's bytes have been counted, beside those of its call's own charge. */
     private final Table<Charge> tabs;
 
-    Tabs(Store store, Caps caps, Links links) {
+    LateCharges(Store store, Caps caps, Links links) {
         this.store = store;
         this.caps = caps;
         this.links = links;

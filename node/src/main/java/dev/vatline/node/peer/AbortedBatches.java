@@ -10,13 +10,13 @@ import java.util.List;
  * @param term of the leader that made it. It speaks of the terms from {@code firstTerm} until just before this one.
  * @param ends those of the terms that sent anything early which was not taken back
  */
-public record Testament(int kernel, long firstTerm, long term, List<End> ends) {
+public record AbortedBatches(int kernel, long firstTerm, long term, List<End> ends) {
     /** What a term sent early is dead after this batch. */
     public record End(long term, long lastBatch) {}
 
     /** For a kernel that left none. It calls nothing dead. */
-    public static Testament empty(int kernel) {
-        return new Testament(kernel, 0, 0, List.of());
+    public static AbortedBatches empty(int kernel) {
+        return new AbortedBatches(kernel, 0, 0, List.of());
     }
 
     public boolean isDead(long batchTerm, long batch) {
@@ -30,8 +30,8 @@ public record Testament(int kernel, long firstTerm, long term, List<End> ends) {
         out.list(ends, (end, to) -> to.number(end.term).number(end.lastBatch));
     }
 
-    public static Testament read(Decoder in) {
-        return new Testament(
+    public static AbortedBatches read(Decoder in) {
+        return new AbortedBatches(
                 in.count(), in.amount(), in.amount(), in.list(each -> new End(each.amount(), each.amount())));
     }
 }

@@ -23,14 +23,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One turn makes many small calls, and the kernel adds something large to each. */
-class FreightTest {
+class TurnSizeTest {
     private final Script script = new Script(Settings.DEFAULT.with(Caps.DEFAULT.forHeap(45 << 20, 1)));
     private final Caller client = script.client;
     private final long ann = script.vat("ann", 1);
     private final long bob = script.vat("bob", 2);
     private long list;
 
-    FreightTest() {
+    TurnSizeTest() {
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         script.on("call", play -> times(play, () -> play.tell(kept(play), "called")));
     }
