@@ -1,9 +1,9 @@
 package dev.vatline.log;
 
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Loan;
-import dev.vatline.log.raft.HardState;
 import dev.vatline.log.rejoin.RejoinCheck;
 import java.util.List;
 

@@ -2,11 +2,11 @@ package dev.vatline.log;
 
 import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogFiles;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Loan;
-import dev.vatline.log.raft.HardState;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.CheckpointMigration;
 import dev.vatline.log.store.Checkpoints;
@@ -148,7 +148,8 @@ final class Recovery {
         boolean isDamaged = !damage().isEmpty();
         return new Answer(
                 nonce,
-                Math.max(knownTerm, Math.max(files.hardState().term(), log.last().term())),
+                Math.max(
+                        knownTerm, Math.max(files.hardState().term(), log.last().term())),
                 log.last(),
                 log.position(files.commitIndex()),
                 true,

@@ -2,10 +2,10 @@ package dev.vatline.log;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;

@@ -77,7 +77,14 @@ public final class Protocol {
         replies = new Replies(store, links, handles, clists, lateCharges, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
-                store, links, handles, lateCharges, transit, places, replies, new Convoys(store, settings.convoyMessages()));
+                store,
+                links,
+                handles,
+                lateCharges,
+                transit,
+                places,
+                replies,
+                new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(
                 store,
                 agenda,

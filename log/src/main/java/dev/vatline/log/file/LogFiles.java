@@ -1,11 +1,11 @@
 package dev.vatline.log.file;
 
 import dev.vatline.base.Encoder;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.HardState;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

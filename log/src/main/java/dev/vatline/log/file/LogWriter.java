@@ -2,10 +2,10 @@ package dev.vatline.log.file;
 
 import dev.vatline.base.Encoder;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Persistence;
-import dev.vatline.log.raft.HardState;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.vatline.log.file;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.HardState;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.platform.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -7,8 +7,6 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
-import dev.vatline.log.raft.Message.VoteResponse;
-import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
@@ -17,6 +15,8 @@ import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.raft.Message.VoteRequest;
+import dev.vatline.log.raft.Message.VoteResponse;
 import java.util.ArrayList;
 import java.util.List;
 

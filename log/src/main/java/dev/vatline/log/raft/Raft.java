@@ -2,14 +2,14 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
-import dev.vatline.log.raft.Message.VoteResponse;
-import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.raft.Message.VoteRequest;
+import dev.vatline.log.raft.Message.VoteResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -313,7 +313,8 @@ public final class Raft {
             learnTerm(voteRequest.term());
         }
         int vote = disk.hardState().vote();
-        boolean isGranted = voteRequest.term() == term() && (vote == NOBODY || vote == member) && mayBack(voteRequest.last());
+        boolean isGranted =
+                voteRequest.term() == term() && (vote == NOBODY || vote == member) && mayBack(voteRequest.last());
         if (isGranted) {
             voteFor(member);
         }

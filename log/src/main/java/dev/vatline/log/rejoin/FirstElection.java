@@ -1,10 +1,10 @@
 package dev.vatline.log.rejoin;
 
-import dev.vatline.log.raft.Message.VoteResponse;
-import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.raft.Message.VoteRequest;
+import dev.vatline.log.raft.Message.VoteResponse;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

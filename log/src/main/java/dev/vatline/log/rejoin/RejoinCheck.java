@@ -1,12 +1,12 @@
 package dev.vatline.log.rejoin;
 
+import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.HardState;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;

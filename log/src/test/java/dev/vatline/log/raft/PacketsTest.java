@@ -54,8 +54,10 @@ final class PacketsTest {
 
     @Test
     void aHardStateSurvivesItsEncoding() {
-        for (HardState hardState : List.of(new HardState(0, Raft.NOBODY, false), new HardState(7, 0, false).impaired(true))) {
-            assertThat(HardState.decode(new Decoder(hardState.encode(new Encoder()).finish())))
+        for (HardState hardState :
+                List.of(new HardState(0, Raft.NOBODY, false), new HardState(7, 0, false).impaired(true))) {
+            assertThat(HardState.decode(
+                            new Decoder(hardState.encode(new Encoder()).finish())))
                     .isEqualTo(hardState);
         }
     }

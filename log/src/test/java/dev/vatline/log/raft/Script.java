@@ -2,10 +2,10 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
-import dev.vatline.log.raft.Message.VoteResponse;
-import dev.vatline.log.raft.Message.VoteRequest;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.raft.Message.VoteRequest;
+import dev.vatline.log.raft.Message.VoteResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

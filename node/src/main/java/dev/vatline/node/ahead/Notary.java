@@ -4,9 +4,9 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.AbortedBatches;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.node.peer.AbortedBatches;
 import dev.vatline.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
