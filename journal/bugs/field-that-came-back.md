@@ -11,4 +11,4 @@ Taking every field of a longer history for late would have refused harmless upgr
 
 **Cost.** The first jar that is sent for a release's program with three or more versions waits until each of them has been loaded, once. Hosts have one more kind of step.
 
-**Tests.** `RegistryTest.aFieldThatAReleaseRemoved*`, `soDoesOneThatItRemoved*` and `aFieldThatAllOf*`.
+**Tests.** `RegistryTest.aFieldThatAReleaseRemoved*`, `aFieldThatAReleaseRemovedIn*` and `aFieldThatAllOf*`.

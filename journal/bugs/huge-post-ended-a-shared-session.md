@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** None, if all nodes have the same heap, as the manual asks.
 
-**Test.** `GatewayMemoryIT.soIsOneThat*`.
+**Test.** `GatewayMemoryIT.aKeyedPostLargerThan*`.

@@ -11,4 +11,4 @@ Found by: a model that read the code.
 
 **Cost.** No waiting. After a kernel's first change of leader, each report that it gets has about seven more bytes.
 
-**Test.** `OverriddenPastTest.norIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted`.
+**Test.** `OverriddenPastTest.aReusedNumberIsNoticedIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted`.

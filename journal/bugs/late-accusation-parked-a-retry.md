@@ -12,4 +12,4 @@ It ends with the node, so a retry brings the time of its parking from its own ro
 
 **Cost.** A turn that stops a node is listed as parked since then, even if it was parked earlier for another reason. One more number in an accusation, and in a line of `running-turns`. An earlier build's line has none, and is never dismissed in this way.
 
-**Test.** `CulpritsTest.aRetryRunsThough*`, `soItDoes*` and `aRetryThatStopsANodeIsParkedAgain`, and `ParkingTest.aRetryIsToldWhen*`.
+**Test.** `CulpritsTest.aRetryRunsThough*`, `aRetryRuns*` and `aRetryThatStopsANodeIsParkedAgain`, and `ParkingTest.aRetryIsToldWhen*`.

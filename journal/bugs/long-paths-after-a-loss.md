@@ -10,4 +10,4 @@ Found by: a model that read the code.
 
 **Cost.** After a loss, three or more bytes at the end of each place's row. Promises that were made before the last repair still count toward the 4,096.
 
-**Test.** `LongPathsTest.andOneThatBeginsAfterALossHasBeenRepaired`. The test of `PathTooLong` itself now runs between a loss and its repair.
+**Test.** `LongPathsTest.aLoopThatBeginsAfterALossHasBeenRepairedGivesItsValue`. The test of `PathTooLong` itself now runs between a loss and its repair.

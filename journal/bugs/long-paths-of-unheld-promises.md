@@ -15,4 +15,4 @@ A step's resolver takes the count of rounds along when its vat moves.
 **Left.** Such a loop keeps one forwarder for each round while its first result is held. If two kernels each keep the result of a call to the other, the watches of earlier rounds trail the loop, and its cost is quadratic.
 Counts that have been [through a loss](long-paths-after-a-loss.md) no longer say whose they are, so such promises are taken out only once they have retired.
 
-**Test.** `LongPathsTest`, and `DeepStepsTest.soDoesOneWhoseVatsMoveTimeAndAgain`. The test of `PathTooLong` used a path that nobody held, so it now runs during a loss.
+**Test.** `LongPathsTest`, and `DeepStepsTest.aLoopWhoseVatsMoveTimeAndAgainRunsInConstantSpace`. The test of `PathTooLong` used a path that nobody held, so it now runs during a loss.

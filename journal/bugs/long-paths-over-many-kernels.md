@@ -12,4 +12,4 @@ Found by: an independent tester (a model), on real nodes.
 
 Such a loop also [sent too many probes](probes-trailed-a-loop.md).
 
-**Test.** `LongPathsTest.andOneThatGoesRoundManyKernels`.
+**Test.** `LongPathsTest.aLoopThatGoesRoundManyKernelsGivesItsValue`.

@@ -10,4 +10,4 @@ Found by: a model that read the code.
 
 **Cost.** Nothing tells a session from a vat, so any lost caller that awaited a survivor holds them, such as a feed's reader. The command then says so. New names in the lost shards are refused until a lifetime after an `abandon` that finds none, or `--forget-keys`.
 
-**Test.** `LongWaitsTest.soItIsWhileThePromiseThatItsCallReturnedIsUndecided`.
+**Test.** `LongWaitsTest.aLostSessionsNameIsRefusedWhileThePromiseThatItsCallReturnedIsUndecided`.

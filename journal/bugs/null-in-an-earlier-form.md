@@ -10,4 +10,4 @@ Found by: a model that read the code, and an independent tester (a model), on re
 
 **Cost.** A program that was deployed so must make the component `Optional` in its next version.
 
-**Tests.** `SleepingObjectsTest.norCanARecordsMigrationTakeAComponentThatWouldBeNull` and the two after it.
+**Tests.** `SleepingObjectsTest.aRecordsMigrationCannotTakeAComponentThatWouldBeNull` and the two after it.

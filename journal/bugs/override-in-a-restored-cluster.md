@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** None.
 
-**Tests.** `RestoreTest.anOverrideLetsThatOneGoOn` and `butNotOneThatWasNeverRestored`.
+**Tests.** `RestoreTest.anOverrideLetsThatOneGoOn` and `anOverrideDoesNotStartAKernelThatWasNeverRestored`.

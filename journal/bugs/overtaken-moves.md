@@ -13,4 +13,4 @@ Found by: a model that read the code.
 
 **Cost.** None. With too few sound nodes the move [stays under way](move-with-no-way-back-was-settled.md), as before.
 
-**Tests.** `WrongFolderTest.aMoveThatHasOvertakenAnotherGoesBackToo` and `SpreadRetirementTest.soCanOneThatIsLostWhileAnotherIsDrainedIntoIt`.
+**Tests.** `WrongFolderTest.aMoveThatHasOvertakenAnotherGoesBackToo` and `SpreadRetirementTest.aRegionThatIsLostWhileAnotherIsDrainedIntoItCanBeGivenUp`.

@@ -11,4 +11,4 @@ beside it, and no vat that exists has one.
 
 **Cost.** A survivor that was never placed needs `--force` too. So does one that arrived from a lost kernel before its shard had heard of the move. The balancer leaves both alone, as before.
 
-**Test.** `PlacedVatsTest.soItDoesIfItsShardWasLost`.
+**Test.** `PlacedVatsTest.aPlacedVatWhoseShardWasLostMovesOnlyByForce`.

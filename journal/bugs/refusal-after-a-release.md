@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** None.
 
-**Test.** `CloseTest.aRefusedCallIsListedIf*`, and `GatewayMemoryIT.soIsOneThat*`.
+**Test.** `CloseTest.aRefusedCallIsListedIf*`, and `GatewayMemoryIT.aKeyedPostLargerThan*`.

@@ -10,4 +10,4 @@ Found by: an independent tester (a model), with random changes in the simulator 
 
 **Cost.** None.
 
-**Test.** `SpreadRetirementTest.soCanOneThatIsLostWhileReplicasMoveWithinIt`.
+**Test.** `SpreadRetirementTest.aRegionThatIsLostWhileReplicasMoveWithinItCanBeGivenUp`.

@@ -12,4 +12,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Not a bug.** The tester also saw that a settled promise for the released object is refused. It stands for that reference, and keeping the object for it would make `release` of an awaited result do nothing.
 
-**Test.** `OwnObjectsTest.releasingAnArgument*` and `norOneThatBringsIt*`.
+**Test.** `OwnObjectsTest.releasingAnArgument*` and `releasingAnArgument*`.

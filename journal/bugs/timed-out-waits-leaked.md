@@ -12,4 +12,4 @@ The gateway still keeps a result until it settles if another waiting call mentio
 
 **Cost.** None.
 
-**Test.** `ClientIT.soAreResultsThat*`, and `GatewayIT` in `unseen.test.js`.
+**Test.** `ClientIT.resultsThatNobodyWaitsFor*`, and `GatewayIT` in `unseen.test.js`.

@@ -7,10 +7,10 @@ to a method reference, or to a class that it calls through an interface. A new f
 
 **Fix.** It follows the statement that initializes each constant, method references, default methods, and every class of the program that could receive a call. A call on a reference is a message, and is not followed.
 
-A constructor that sorted a key's array in place had counted as one that only checks. If a key has an array, any call or store in its constructor now gives it a fingerprint. The fingerprint also missed a changed increment, jump or case (`soIsOneInANestedArrayAStepOrAJump`).
+A constructor that sorted a key's array in place had counted as one that only checks. If a key has an array, any call or store in its constructor now gives it a fingerprint. The fingerprint also missed a changed increment, jump or case (`aChangeInANestedArrayAStepOrAJumpIsSeen`).
 
 **Cost.** A further implementation of an interface that a key's constructor calls needs `--allow-removals`.
 
-**Tests.** `KeyChangesTest.soIsOneInAConstantAReferenceOrAnImplementation`, `SilentChangesTest.aNewFieldThatOtherCodeSetsDuringConstructionIsRefused`, `KeyChangesTest.soIsAChangeToAnArrayInPlace`.
+**Tests.** `KeyChangesTest.aChangeInAConstantAReferenceOrAnImplementationIsSeen`, `SilentChangesTest.aNewFieldThatOtherCodeSetsDuringConstructionIsRefused`, `KeyChangesTest.aChangeToAnArrayInPlaceIsSeen`.
 
 Found by: a model that tried to break earlier fixes.

@@ -9,4 +9,4 @@ Found by: an independent tester (a model), on real nodes, by running the same pr
 
 Three more views were missed, and a new object's sublist was refused, until [the search was replaced](check-for-views-emptied-a-constant.md).
 
-**Tests.** `ViewsTest.soIsAReversedDeque` and `SavedValuesTest.aSubclassMayOverloadWhatItMayNotOverride`.
+**Tests.** `ViewsTest.aReversedDequeIsRefused` and `SavedValuesTest.aSubclassMayOverloadWhatItMayNotOverride`.

@@ -158,7 +158,7 @@ class ClientIT {
     }
 
     @Test
-    void soAreResultsThatNobodyWaitsForAnyMore() throws InterruptedException {
+    void resultsThatNobodyWaitsForAnyMoreAreReleased() throws InterruptedException {
         var never = client.<Counter>newPromise();
         Counter pending = never.promise().as(Counter.class);
         List<WeakReference<Object>> handles = List.of(

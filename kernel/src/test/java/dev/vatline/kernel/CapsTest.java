@@ -147,7 +147,7 @@ class CapsTest {
     }
 
     @Test
-    void soIsOneThatNeverSavedItself() {
+    void anObjectThatNeverSavedItselfIsWhole() {
         assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 

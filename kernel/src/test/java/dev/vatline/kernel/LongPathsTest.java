@@ -46,7 +46,7 @@ class LongPathsTest {
     }
 
     @Test
-    void soDoesOneThatForwardsItsResolversBetweenTwoKernels() {
+    void aLoopThatForwardsItsResolversBetweenTwoKernelsGivesItsValue() {
         long bob = script.vat("bob", 2);
         script.on("go", play -> {
             Act.MakePromise made = play.makePromise();
@@ -64,7 +64,7 @@ class LongPathsTest {
 
     /** Each kernel can take only its own promises out of a path. */
     @Test
-    void andOneThatGoesRoundManyKernels() {
+    void aLoopThatGoesRoundManyKernelsGivesItsValue() {
         int kernels = 12;
         Script wide = new Script(Settings.DEFAULT, kernels);
         long[] ring = IntStream.range(0, kernels)
@@ -91,7 +91,7 @@ class LongPathsTest {
     }
 
     @Test
-    void andOneThatBeginsAfterALossHasBeenRepaired() {
+    void aLoopThatBeginsAfterALossHasBeenRepairedGivesItsValue() {
         script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true)));
 
         long result = startLoopThatKeepsEachResult();

@@ -59,7 +59,7 @@ class ManyReferencesTest {
     }
 
     @Test
-    void soDoesAVatThatEnds() {
+    void aVatThatEndsWritesFewRowsAtOnce() {
         long objectsBefore = objects();
         gather("Fields");
         client.call(Names.host(1), Registry.end("ann"));

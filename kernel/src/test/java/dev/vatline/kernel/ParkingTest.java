@@ -76,7 +76,7 @@ class ParkingTest {
     }
 
     @Test
-    void soDoesACallOnAResultThatNeverLeftTheVat() {
+    void aCallOnAResultThatNeverLeftTheVatWaitsForTheParkedStep() {
         long far = script.vat("far", 1);
         script.on("echo", play -> play.returns(play.argument(0)));
         script.on("start", play -> {

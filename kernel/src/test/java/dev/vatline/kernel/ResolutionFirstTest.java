@@ -80,7 +80,7 @@ class ResolutionFirstTest {
     }
 
     @Test
-    void soIsAPromiseThatCameJustAheadInTheSameStall() {
+    void aPromiseThatCameJustAheadInTheSameStallIsToldFirst() {
         Act.MakePromise made = client.makePromise();
         script.on("buggy", play -> {
             if (!isMended) {

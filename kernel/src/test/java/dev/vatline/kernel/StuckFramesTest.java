@@ -45,7 +45,7 @@ class StuckFramesTest {
     }
 
     @Test
-    void andBehindACallThatWasRelayedToASilentKernel() {
+    void entriesRetireBehindACallThatWasRelayedToASilentKernel() {
         long trader = script.vat("trader", 0);
         long bank = script.vat("bank", 1);
         relayToASilentKernel(trader);

@@ -73,7 +73,7 @@ class LossReachTest {
     }
 
     @Test
-    void soMayAPromiseWhoseResolverWasSentToALostVat() {
+    void aPromiseWhoseResolverWasSentToALostVatMayBreak() {
         Ref resolver = new Ref(Ref.Kind.RESOLVER, "r");
         Step make = at("bob", 10, new Event.Created(P), new Event.Decides(resolver, P));
         Step resolve = at("bob", 300, new Event.Resolved(P, new Result.Data("late")));

@@ -34,7 +34,7 @@ class GatewayMemoryIT {
     }
 
     @Test
-    void soIsOneThatIsLargerThanItsNodeWouldRead() throws Exception {
+    void aKeyedPostLargerThanItsNodeWouldReadIsRefusedForGood() throws Exception {
         try (LocalCluster cluster =
                 LocalCluster.start(ClusterPlan.of(1).replicas(1).heapMebibytes(128))) {
             try (Client client = Client.connect(cluster.operatorOptions())) {

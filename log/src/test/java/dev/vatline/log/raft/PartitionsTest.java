@@ -37,7 +37,7 @@ final class PartitionsTest {
     /** Replica 4 takes the place of another. The splits come as it is promoted, or as any voter then leaves. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void soDoesEveryChangeToAndFromASharedVote(int replaced) {
+    void everyChangeToAndFromASharedVoteSurvivesEveryTwoPartitions(int replaced) {
         for (int leaver = 1; leaver <= 4; leaver++) {
             for (int rival = 2; rival <= 4; rival++) {
                 for (int split = 0; split < 64; split++) {

@@ -48,7 +48,7 @@ class IncarnationsTest {
     }
 
     @Test
-    void andItIsToldSo() {
+    void aDisplacedProcessIsToldSo() {
         assertTheFirstStaysOutAfter(1_000);
 
         assertThat(incarnations.introductionTo(0).displaced()).hasSize(32).contains(new Incarnation.Displaced(0, 1));

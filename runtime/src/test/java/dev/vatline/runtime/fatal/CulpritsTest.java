@@ -198,7 +198,7 @@ class CulpritsTest {
     }
 
     @Test
-    void soItDoesUnderAnotherLeaderThoughThatNodeWasDownForHours() {
+    void aRetryRunsUnderAnotherLeaderThoughAnEndedNodeWasDownForHours() {
         Leader late = new Leader();
         first.fail(third, Charge.STUCK);
         late.fail(new Leader(), Charge.STUCK);
@@ -216,7 +216,7 @@ class CulpritsTest {
 
     /** Only the parked turn's row knows of the parking. A retry that stops a node still counts. */
     @Test
-    void soItDoesThoughTheNodeThatParkedItHasRestarted() {
+    void aRetryRunsThoughTheNodeThatParkedItHasRestarted() {
         first.fail(second, Charge.STUCK);
         second.kernel.pass(ELECTION_MILLIS);
         second.kernel.pardonedMillis = second.kernel.timeMillis();

@@ -126,7 +126,7 @@ class RegistryTest {
     }
 
     @Test
-    void soDoesOneThatItRemovedInItsThirteenthVersion() {
+    void aFieldThatAReleaseRemovedInItsThirteenthVersionKeepsItsFirstValue() {
         assertThat(changeOfAFieldThatCameBackAfter(12)).contains("its first value has changed");
     }
 

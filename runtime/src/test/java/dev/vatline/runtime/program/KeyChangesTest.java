@@ -59,7 +59,7 @@ class KeyChangesTest {
             ''                                                                               | Optional.of(text).map(String::strip).get() | strip | toUpperCase
             interface Rule { String of(String s); } static class Tidy implements Rule { public String of(String s) { return s.strip(); } } | ((Rule) new Tidy()).of(text) | strip | toUpperCase
             """)
-    void soIsOneInAConstantAReferenceOrAnImplementation(String beside, String made, String before, String after) {
+    void aChangeInAConstantAReferenceOrAnImplementationIsSeen(String beside, String made, String before, String after) {
         String key = beside + " record Iban(String text) { Iban { text = " + made + "; } }";
         Versions tidy = new Versions(version(key));
         String unrelated = "static final List<Long> OTHER = List.of(7L); ";
@@ -71,7 +71,7 @@ class KeyChangesTest {
     }
 
     @Test
-    void soIsAChangeToAnArrayInPlace() {
+    void aChangeToAnArrayInPlaceIsSeen() {
         String key = "record Tag(byte[] bytes) { Tag { %s } } Table<Tag, Long> t = table();";
         Versions tags = new Versions(source(key.formatted(""), "", "0"));
         assertThat(tags.upgrade(source(key.formatted("Arrays.sort(bytes);"), "", "0")))
@@ -86,7 +86,7 @@ class KeyChangesTest {
             if (s.isBlank()) { s = s.strip(); s = s.repeat(2); } | if (s.isBlank()) { s = s.strip(); } s = s.repeat(2);
             switch (s.length()) { case 1: s = s.strip(); }       | switch (s.length()) { case 2: s = s.strip(); }
             """)
-    void soIsOneInANestedArrayAStepOrAJump(String before, String after) {
+    void aChangeInANestedArrayAStepOrAJumpIsSeen(String before, String after) {
         String key =
                 "record In(byte[] bytes) {} record Tag(In in, String s) { Tag { %s } } Table<Tag, Long> t = table();";
         Versions tags = new Versions(source(key.formatted(before), "", "0"));

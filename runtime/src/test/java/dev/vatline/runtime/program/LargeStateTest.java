@@ -30,7 +30,7 @@ class LargeStateTest {
     }
 
     @Test
-    void soCanThatOfAProgramWithALibrary() {
+    void aFieldOfAProgramWithALibraryCanBeReadAndMigrated() {
         Map<String, byte[]> files = Jars.classes(
                 source("List<LocalDate> days = List.of();", "case 'fill' -> days = " + DAYS + ";", "days.size()"));
         files.put("META-INF/lib/tools.jar", Jars.compile("class Tool {}"));

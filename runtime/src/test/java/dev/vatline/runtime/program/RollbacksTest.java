@@ -61,7 +61,7 @@ class RollbacksTest {
     }
 
     @Test
-    void norIsARowsInAClassThatHasNoFields() {
+    void aRowsOrderIsNotSortedAwayInAClassThatHasNoFields() {
         Versions app = new Versions(source("Table<Long, SortedSet<Long>> t = table();", "", "t.get(1L)"));
         assertThat(app.upgrade(
                         source("Table<Long, List<Long>> t = table();", "case '' -> t.put(1L, List.of(2L, 1L));", "0")))

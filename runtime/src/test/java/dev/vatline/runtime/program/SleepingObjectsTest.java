@@ -54,7 +54,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void norOneThatWouldBeEmptyUnlessThatIsMeant() {
+    void aLateComponentCannotBecomeOneThatWouldBeEmptyUnlessThatIsMeant() {
         String rows = "record Row(long cents%s) {} Table<Long, Row> t = table();";
         Versions app = new Versions(source(rows.formatted(""), "", "0"));
         assertThat(app.upgrade(source(rows.formatted(", long fee"), "", "0"))).isEmpty();
@@ -79,7 +79,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void norOneThatWouldBeNullIfItCameBesideAMigration() {
+    void aComponentThatCameBesideAMigrationCannotBecomeOneThatWouldBeNull() {
         String members = "record R(long cents%s) {} R r; long limit;";
         String taking =
                 members.replace("long limit;", TAKING.replaceFirst("%s", "long").replace("%s", ""));
@@ -136,7 +136,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void norCanARecordsMigrationTakeAComponentThatWouldBeNull() {
+    void aRecordsMigrationCannotTakeAComponentThatWouldBeNull() {
         Versions app = new Versions(source("record R(long cents) {} R r = new R(5);", "", "r"));
         String taking = "record R(String text) { record Old(long cents, %s unit) {}"
                 + " @Migration(from = 1) static R of(Old old) { return new R(old.cents() + \" \" + old.unit()); } } R r;";
@@ -150,7 +150,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void norCanARecordGainOneWhileItsObjectGainsAMigration() {
+    void aRecordCannotGainANullComponentWhileItsObjectGainsAMigration() {
         Versions app = new Versions(source("record R(long cents) {} R r = new R(5); long limit;", "", "r"));
         assertThat(app.upgrade(
                         source("record R(long cents, String unit) {} R r; " + TAKING.formatted("long", ""), "", "r")))
@@ -231,7 +231,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void soCanOneThatFirstMetAClassInALaterForm() {
+    void aClusterThatFirstMetAClassInALaterFormCanBeUpgradedAgain() {
         Versions app = new Versions(source("", "", "0"));
         String added = "static class B extends Durable<Void> { " + TAKING.formatted("long", "") + " }";
         assertThat(app.upgrade(source(added, "", "1"))).isEmpty();

@@ -221,7 +221,7 @@ class JdkViewsTest {
     }
 
     @Test
-    void norCanADequeHaveItsOwn() {
+    void aDequeCannotHaveRulesOfItsOwn() {
         assertThatThrownBy(() -> bench.ask(shop, "run", "boundedDeque")).hasMessageContaining("that it overrides");
     }
 

@@ -350,7 +350,7 @@ class SavedValuesTest {
     }
 
     @Test
-    void soDoesOneInsideAWrapper() {
+    void aSortedCollectionInsideAWrapperStaysSorted() {
         bench.ask(store, "run", "wrapSorted");
         assertThat(bench.ask(store, "run", "addFirst")).isEqualTo("{a=2, m=1} [a, m] {m=1}");
     }

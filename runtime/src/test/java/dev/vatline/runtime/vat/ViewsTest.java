@@ -162,7 +162,7 @@ class ViewsTest {
     }
 
     @Test
-    void norIsItBesideAPartOfSomeOtherList() {
+    void aConstantIsNotTouchedBesideAPartOfSomeOtherList() {
         aConstantInAFieldIsNotTouched("partOfACopy");
     }
 
@@ -179,24 +179,24 @@ class ViewsTest {
     }
 
     @Test
-    void soIsAReversedDeque() {
+    void aReversedDequeIsRefused() {
         aPartOfAListInTheSameObjectIsRefused("reversed");
         bench.ask(shop, "run", "reversedCopy");
         assertThat(bench.ask(shop, "run", "other")).isEqualTo("[b, a] [a, b]");
     }
 
     @Test
-    void soIsARangeOfATreeSet() {
+    void aRangeOfATreeSetIsRefused() {
         aPartOfAListInTheSameObjectIsRefused("range");
     }
 
     @Test
-    void soIsAReversedLinkedList() {
+    void aReversedLinkedListIsRefused() {
         aPartOfAListInTheSameObjectIsRefused("linked reversed");
     }
 
     @Test
-    void soIsAnArrayAsAList() {
+    void anArrayAsAListIsRefused() {
         aPartOfAListInTheSameObjectIsRefused("asList");
     }
 

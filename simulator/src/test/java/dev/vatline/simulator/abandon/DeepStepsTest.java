@@ -80,7 +80,7 @@ class DeepStepsTest {
     }
 
     @Test
-    void soDoesOneWhoseVatsMoveTimeAndAgain() {
+    void aLoopWhoseVatsMoveTimeAndAgainRunsInConstantSpace() {
         Player ann = player("ann", 1);
         Player bob = player("bob", 3);
         Promise<List<String>> written =

@@ -122,7 +122,7 @@ class LongWaitsTest {
     /** The name is in the shard of a survivor, or in the lost one. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void soItIsWhileThePromiseThatItsCallReturnedIsUndecided(int shard) {
+    void aLostSessionsNameIsRefusedWhileThePromiseThatItsCallReturnedIsUndecided(int shard) {
         Site site = withShortKeys();
         String name = site.nameInShard(0);
         String session = site.nameInShard(shard);
@@ -152,7 +152,7 @@ class LongWaitsTest {
     }
 
     @Test
-    void soIsAKeyOfAShardThatWasRetiredIntoTheLostKernel() {
+    void aKeyOfAShardThatWasRetiredIntoTheLostKernelIsRefused() {
         Site site = withShortKeys();
         String name = site.nameInShard(0);
         site.book(name, 0);

@@ -98,7 +98,7 @@ class ParkedOnABrokenPromiseTest {
     }
 
     @Test
-    void soDoesOneWhoseLongPathNoLongerNamesThePromise() {
+    void aCallWhoseLongPathNoLongerNamesThePromiseFollowsTheStep() {
         Listener far = longPathTo(later.promise());
         Deferred<Listener> unrelated = client.newPromise();
         Listener farToo = longPathTo(unrelated.promise());

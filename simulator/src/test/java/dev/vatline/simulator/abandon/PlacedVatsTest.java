@@ -15,7 +15,7 @@ class PlacedVatsTest {
     }
 
     @Test
-    void soItDoesIfItsShardWasLost() {
+    void aPlacedVatWhoseShardWasLostMovesOnlyByForce() {
         assertThat(failureOfMoving(site.nameInShard(2))).isEqualTo("VatIsPlaced");
         assertThat(site.failureOf(site.startMove(site.nameInShard(2), 1))).isEmpty();
     }

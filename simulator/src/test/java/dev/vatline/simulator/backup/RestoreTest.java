@@ -147,7 +147,7 @@ class RestoreTest {
     }
 
     @Test
-    void norDoesOneThatLosesItsDisksAfterTheRestore() {
+    void aKernelThatLosesItsDisksAfterTheRestoreDoesNotServeEmpty() {
         World restored = plan().restoring(Backups.take(world, folder)).start();
 
         restored.nodesIn("west").forEach(SimulatedNode::destroy);
@@ -178,7 +178,7 @@ class RestoreTest {
     }
 
     @Test
-    void butNotOneThatWasNeverRestored() {
+    void anOverrideDoesNotStartAKernelThatWasNeverRestored() {
         Restore backup = Backups.take(world, folder);
         World restored = plan().restoring(backup).start();
         Charter founding = restored.node("east-0").charter();

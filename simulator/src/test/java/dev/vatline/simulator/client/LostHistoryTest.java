@@ -30,7 +30,7 @@ class LostHistoryTest {
     }
 
     @Test
-    void soDoesOneThatForgetsAnAnswer() {
+    void aKernelThatForgetsAnAnswerEndsTheSession() {
         SimulatedDisk.Image old = saveDisk();
         client.await(desk.note(1));
 

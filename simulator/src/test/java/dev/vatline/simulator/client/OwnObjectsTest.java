@@ -233,7 +233,7 @@ class OwnObjectsTest extends ClientTestBase {
     }
 
     @Test
-    void norOneThatBringsItInsideASettledPromise() {
+    void releasingAnArgumentDoesNotBreakACallThatBringsItInsideASettledPromise() {
         Client client = process.client();
         Reader reader = client.publish("reader", Reader.class, brought -> {
             Desk desk = brought.get().getFirst();

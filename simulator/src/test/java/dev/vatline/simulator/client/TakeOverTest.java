@@ -52,7 +52,7 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    void norDoesItByReachingANewLeaderFirst() {
+    void anEarlierProcessDoesNotWinByReachingANewLeaderFirst() {
         SimulatedClient older = teller("older");
         var olderCut = cutOff(older);
         world.run(Duration.ofSeconds(5));
@@ -70,7 +70,7 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    void norByAnAttachThatTheNetworkDeliversLate() {
+    void anEarlierProcessDoesNotWinByAnAttachThatTheNetworkDeliversLate() {
         SimulatedClient older = teller("older");
         delayAttachOf(older);
         world.run(Duration.ofSeconds(2));

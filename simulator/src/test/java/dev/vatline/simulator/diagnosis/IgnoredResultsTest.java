@@ -225,7 +225,7 @@ class IgnoredResultsTest {
     }
 
     @Test
-    void soIsWhatAClientMayHaveSeenBeforeItsSessionExpired() {
+    void whatAClientMayHaveSeenBeforeItsSessionExpiredCannotBeSentAgain() {
         SimulatedClient unnamed = world.clientProcess("unnamed", "east");
         Till till = unnamed.client().lookup("far", Till.class);
         Promise<Long> failed = till.take(1, Path.DIRECT, till);
@@ -277,7 +277,7 @@ class IgnoredResultsTest {
 
     @ParameterizedTest
     @EnumSource
-    void soIsOneThatComesAnyWayToAVatThatHasMovedAndEnded(Path path) {
+    void aFailureThatComesAnyWayToAVatThatHasMovedAndEndedIsListed(Path path) {
         client.await(near.callAndAwait(middle, 1, path, far));
         world.settle();
         assertThat(listed()).isEmpty();

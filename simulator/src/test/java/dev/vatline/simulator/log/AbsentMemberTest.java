@@ -154,7 +154,7 @@ final class AbsentMemberTest {
     }
 
     @Test
-    void norDoesItWaitForANewcomerThatNeverCame() {
+    void aRestartDoesNotWaitForANewcomerThatNeverCame() {
         group.want(List.of(0, 1, 3));
         group.run(A_FEW_SECONDS);
         List.of(first, second, third).forEach(Machine::losePower);

@@ -64,7 +64,7 @@ final class DiskFaultsTest {
     }
 
     @Test
-    void soItDoesAfterAPowerCut() {
+    void aLoneReplicaReportsDamageAfterAPowerCut() {
         assertDamageToTheLastWriteIsReported(Machine::losePower);
     }
 

@@ -28,7 +28,7 @@ final class GateTest {
     }
 
     @Test
-    void norDoesAnEmptyOne() {
+    void anEmptyDiskDoesNotElectAReplicaThatLacksACommit() {
         commitWithoutThird();
         second.destroy();
         forgetfulSecondMeetsThird();
@@ -138,7 +138,7 @@ final class GateTest {
     }
 
     @Test
-    void norDoesItWhileItsMapIsTooOldToNameTheLeavingMember() {
+    void anOldDiskDoesNotTrustALeavingMemberThatItsMapIsTooOldToName() {
         moveAwayFromSecondAndBack();
         first.replica.wishes().setMapVersion(0);
         group.run(10_000);
@@ -150,7 +150,7 @@ final class GateTest {
 
     /** The third has not restarted, so it passes no gate, and needs only the empty one's vote. */
     @Test
-    void norDoesThatMemberTrustTheOldDisk() {
+    void aMemberThatReturnsEmptyDoesNotTrustAnOldDisk() {
         moveAwayFromSecondAndBack();
         group.blocked.add(List.of(first.id, third.id));
         awaitHeir(second);
@@ -245,7 +245,7 @@ final class GateTest {
 
     /** The other two cannot hear each other, so only the first has joined when its log is damaged. */
     @Test
-    void norDoesDamageToTheOnlyFounderThatHasJoined() {
+    void damageToTheOnlyFounderThatHasJoinedNeedsNoOperator() {
         damageTheOnlyFounder(true);
         assertThat(damageTheOnlyFounder(false))
                 .as("runs whose damage was not taken for a torn write")

@@ -62,7 +62,7 @@ final class HiddenDamageTest {
 
     /** The third replica led an earlier term, and has entries of it that never committed. */
     @Test
-    void soIsOneWhoseLogEndsInAnotherBranch() {
+    void aThirdWhoseLogEndsInAnotherBranchIsBroughtUpToDate() {
         for (long seed = 0; seed < 40; seed++) {
             Group group = Group.started(seed, 3, LogTuning.TINY);
             group.ledger.valueBytes = 2000;

@@ -45,7 +45,7 @@ final class LendingStormTest {
     }
 
     @Test
-    void norIsItTrimmedAsTheThirdLosesItsVote() {
+    void theDamagedLogIsNotTrimmedAsTheThirdLosesItsVote() {
         run(12_063);
     }
 

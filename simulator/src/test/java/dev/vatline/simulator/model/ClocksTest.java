@@ -407,7 +407,7 @@ class ClocksTest {
     }
 
     @Test
-    void norDoTwoSleepersForACallThatComesThroughANodeThatIsAwake() {
+    void twoSleepersDoNotVouchForACallThatComesThroughANodeThatIsAwake() {
         world = threeNodes().nodesPerRegion(6).replicas(1).start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(3))
                 .client();

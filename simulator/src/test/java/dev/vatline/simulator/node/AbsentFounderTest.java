@@ -56,7 +56,7 @@ class AbsentFounderTest {
     }
 
     @Test
-    void norDoesItOnceTheThirdHasLostItsVote() {
+    void onceTheThirdHasLostItsVoteALostDiskNeedsNoOperator() {
         world.run(Duration.ofSeconds(5));
         replaceTheGuestsDisk();
         absent.restart();

@@ -63,7 +63,7 @@ class OverriddenIdsTest {
 
     @ParameterizedTest(name = "{0} replicas")
     @ValueSource(ints = {3, 1})
-    void norFromEmptyOnes(int replicas) {
+    void noneComesAgainFromEmptyFolders(int replicas) {
         start(replicas);
         for (int overrides = 0; overrides < 2; overrides++) {
             takeIds();

@@ -90,7 +90,7 @@ class OverriddenPastTest {
     }
 
     @Test
-    void norDoKeepersThatWereOutOfReachForLong() {
+    void keepersThatWereOutOfReachForLongDoNotBringTheOldPastBack() {
         start(3, WESTERN, "west");
         Map<SimulatedNode, Image> old = saveDisks();
         makeCallsToLose();
@@ -148,7 +148,7 @@ class OverriddenPastTest {
     }
 
     @Test
-    void norIsItIfTheLeaderChangesBeforeThePeerIsHeard() {
+    void aReusedNumberIsNoticedIfTheLeaderChangesBeforeThePeerIsHeard() {
         Supplier<String> diary = giveUpAOneWayCall();
         dictateUnheardAndChangeLeader();
 
@@ -157,7 +157,7 @@ class OverriddenPastTest {
 
     @ParameterizedTest(name = "{0} replicas")
     @ValueSource(ints = {3, 1})
-    void norIfTheKeepersMissThatItsFoldersAreOld(int replicas) {
+    void aReusedNumberIsNoticedIfTheKeepersMissThatItsFoldersAreOld(int replicas) {
         Supplier<String> diary = loseAOneWayCallUnnoticed(replicas);
         dictate("after");
 
@@ -165,7 +165,7 @@ class OverriddenPastTest {
     }
 
     @Test
-    void norIfThatKernelsLeaderChangesToo() {
+    void aReusedNumberIsNoticedIfThatKernelsLeaderChangesToo() {
         Supplier<String> diary = loseAOneWayCallUnnoticed(3);
         dictateUnheardAndChangeLeader();
 
@@ -174,7 +174,7 @@ class OverriddenPastTest {
 
     /** That replica has the best log, so it leads, and it has no restart of its own to make it wary. */
     @Test
-    void norIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted() {
+    void aReusedNumberIsNoticedIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted() {
         Supplier<String> diary = startDiary(3);
         SimulatedNode lagging = world.nodesIn(region).stream()
                 .filter(node -> node != world.leaderOf(kernel))

@@ -78,7 +78,7 @@ class OverrideTest {
     /** The command takes two seconds, in which the replicas notice the cut. */
     @ParameterizedTest(name = "{0} ms")
     @ValueSource(ints = {1_500, 2_000, 2_500, 3_000, 3_500})
-    void norDoesItSplitThemIfTheCutIsTooRecentToShow(int cutMillis) {
+    void itDoesNotSplitTheLastTwoVotersIfTheirCutIsTooRecentToShow(int cutMillis) {
         List<SimulatedNode> holders = cutBetweenTheLastTwoVoters();
         world.run(Duration.ofMillis(cutMillis));
 

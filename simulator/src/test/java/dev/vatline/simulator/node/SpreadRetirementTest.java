@@ -79,7 +79,7 @@ class SpreadRetirementTest {
 
     /** Both one of the south's own kernels and the followers of others are on their way from one node there to the other. */
     @Test
-    void soCanOneThatIsLostWhileReplicasMoveWithinIt() {
+    void aRegionThatIsLostWhileReplicasMoveWithinItCanBeGivenUp() {
         start(2, "east", "west", "south", "north");
         List<Integer> kernels = kernelsOf("south");
         Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
@@ -106,7 +106,7 @@ class SpreadRetirementTest {
 
     /** The east's kernel has a follower on its way from the south's last node to the north. The south then gets a new node. */
     @Test
-    void soCanOneThatIsLostWhileAnotherIsDrainedIntoIt() {
+    void aRegionThatIsLostWhileAnotherIsDrainedIntoItCanBeGivenUp() {
         start(1, "east", "west", "south", "north");
         operator.amend(new Amendment.Retire(kernelsOf("south"), "east"));
         operator.awaitMap(map -> map.regions().size() == 3);

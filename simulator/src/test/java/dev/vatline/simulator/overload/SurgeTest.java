@@ -52,7 +52,7 @@ class SurgeTest {
     }
 
     @Test
-    void soDoesItsExcessForAVatThatIsItselfSlowed() {
+    void aClientsExcessForAVatThatIsItselfSlowedStaysInTheClient() {
         Flooder pump = works.pumpOn(0);
 
         surge(VOLLEY_CALLS, calls -> pump.flood(sink, new Flood(calls, 100, VOLLEY_CALLS)));

@@ -145,7 +145,7 @@ class FeedOfPromisesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soCanOneEntryWhosePromisesAreLargerThanAnAnswer(boolean isReadInAStep) {
+    void anEntryWhosePromisesAreLargerThanAnAnswerCanBeRead(boolean isReadInAStep) {
         client.await(hub.post(RECEIPTS));
         client.await(hub.post(1));
         world.settle();
@@ -164,7 +164,7 @@ class FeedOfPromisesTest {
 
     @ParameterizedTest
     @CsvSource({"300, false", "9000, true", "13000, false"})
-    void soCanOneWhosePromisesHaveFailedWhateverTheirTexts(int refusals, boolean isReadInAStep) {
+    void anEntryWhosePromisesHaveFailedCanBeReadWhateverTheirTexts(int refusals, boolean isReadInAStep) {
         client.await(hub.postRefused(refusals));
         client.await(hub.post(1));
         world.settle();
@@ -184,7 +184,7 @@ class FeedOfPromisesTest {
     }
 
     @Test
-    void soCanOneWithTensOfThousandsOfPromises() {
+    void anEntryWithTensOfThousandsOfPromisesCanBeRead() {
         int slips = 50_000;
         client.await(hub.postSlips(slips));
         client.await(hub.post(1));

@@ -47,7 +47,7 @@ class UpgradeOnEmptyFoldersTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"format-1", "format-2-keys"})
-    void norIsOneWithASingleReplica(String name) throws IOException {
+    void aKernelWhoseSingleReplicaIsMissingIsNotFoundedAgain(String name) throws IOException {
         SavedFolders.copy(name, data);
         Files.move(data.resolve("replica-1"), aside.resolve("real"));
         try (var cluster = SavedCluster.lone(data, NOW)) {
