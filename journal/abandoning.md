@@ -85,3 +85,18 @@ A retry whose key had been on a lost kernel looked new, and ran again. Keeping e
 both could be lost. An heir cannot tell a retry from a new key, so it refuses both until the lost keys would have expired, and named sessions likewise.
 That is a third of new keys after one region of three, which is why an operator can end it. The status is 410 and not 502: a caller that retried
 for as long as it was refused would run twice in the end.
+
+## Every consequence
+
+| What | Becomes |
+|---|---|
+| A new call to a lost object | Rejected with `Abandoned`, not run. |
+| A promise that depended on a lost kernel, or whose resolver one held | Broken with `Abandoned`, unknown. Its call may still run. |
+| A call between survivors that had to follow something lost | Rejected with `Stranded`, not run. So are later calls on that reference, until it is let go or renewed. `abandon --renew` renews all. |
+| Calls that still wait in such a promise | Keep it broken for their sender, even if it lets go and is given it again. The command counts those entries. Once the calls have run, another `abandon` frees them, with the few small rows that led to objects which have gone since. |
+| An upgrade or a rollback that waited for a lost kernel | Ends without it. If the program's own shard was lost, all survivors switch if one had, and otherwise none does. They all get one `--reach`, which the command names if they differed. |
+| A call from a lost kernel that fails in a survivor | Listed in `failures`, with no call to retry. |
+| Surviving vats, named sessions and programs | Keep their names. A program whose earlier jars were lost is version 1 again, and upgrades are still checked against what those saved. One that ran only in lost kernels must be deployed again. |
+| A vat that had moved away from a lost kernel | Survives, but references to it or from it may be stranded. If that kernel made it, it cannot move again, and its kernel cannot be retired. A drain chooses another, or none. |
+| Lost vats and sessions | Vats' names are free, and clients end. |
+| Idempotency keys | A `/call` key or a session's name that a lost kernel may have had is refused with `KeyLost`, new ones too. That lasts for a key's lifetime, or until `abandon --forget-keys`. If the command notes that lost requests still wait, the lifetime starts only at a later `abandon` that finds none. So it does for sessions' names alone, while a lost caller's result is undecided. |

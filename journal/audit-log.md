@@ -22,3 +22,8 @@ Requests that lack the right are not listed, and nor is the creation of vats, wh
 
 **Trimming.** A limit on the count would bound its size, but would let a holder erase a deed with a flood of harmless changes. So entries go by age, after ten years. Each new entry removes at most two,
 which needs no timer, and a wrong clock cannot empty the log.
+
+## What can be lost
+
+An override's entry waits on its node until the map has a leader. Entries go only with every copy of their log. If all the map's disks are lost, the nodes still have its latest 32. Abandoning a kernel loses its entries, and a restore
+loses the map's: those of tokens, nodes, the placement, `retire`, `abandon` and overrides. If a kernel is silent, the command exits with 3.

@@ -71,6 +71,50 @@ times, on top of the timed chains. Accounts are chosen by Zipf's law (0.99), and
 The run also gives what the nodes spent, from their own reports: cores, memory, pauses, and the commits, syncs, packets and bytes for each
 call. Those reports, and the count of calls, are read shortly before the first timed chain and after the last. `--vats-per-node` changes the 50.
 
+`p50_over_floor_ms` and `p99_over_floor_ms` take each chain's floor from its time. With `--keyed`, each chain is a `once` with a new key, in a named session.
+
+### Where the slowest chains spent their time
+
+`--explain` [traces](../docs/monitoring.md#traces) each timed chain, and afterwards reads the traces of the slowest 1%. It names the five nodes that cost them most,
+and splits their mean time over the floor into these parts.
+
+| Key | The time |
+|---|---|
+| `tail_arrival_ms` | From each commit until the next turn began, less the delay between regions: the network, and waiting for a loop. |
+| `tail_run_ms` | In the program. |
+| `tail_commit_ms` | From each turn's end until its commit. |
+| `tail_ends_ms` | The rest: from the client to its kernel, and from the last hop back to the client. |
+
+`tail_chains` counts those whose traces were still whole. Each generator explains its own chains. Arrival compares two nodes' clocks, so a clock that is off moves time from one node to another.
+
+### `bench fault`
+
+`./vatline bench fault slow-disk` runs the peak load on nine nodes with default settings. After the warm-up, the leader of the busiest account
+has the fault for 30 seconds. Chains are timed from another region. A cluster that rides a fault out looks like one that was spared,
+so a run fails unless it shows that its fault took hold.
+
+| Fault | What happens | Shown by |
+|---|---|---|
+| `kill` | Its process dies, and its connections close. | It does not answer. |
+| `pause` | It freezes, and its connections stay open. | It does not answer. |
+| `slow-disk` | Each sync of its logs takes 300 ms. | `victim_syncs_per_s`, of its busiest log |
+| `slow-node` | It is stopped for 10 ms in every 20. | `victim_stopped_share` |
+| `restart-all` | Every node restarts in turn, with the wait of `status --wait` after each. This can take over 30 seconds. | `restarted_nodes` |
+| `uplink` | It reaches only its own region. | It answers, but gets no direct answer across the cut. |
+| `pair` | It and a neighbour lose each other. The chains are `near`, since no `far` one passes between them. | The same |
+| `zone` | Every node of its zone freezes. The cluster has 18 nodes, and three zones in each region. | None of them answers. |
+
+| Key | Meaning |
+|---|---|
+| `chains` | How many started during the fault, or in the two seconds before it. |
+| `worst_over_floor_ms`, `slow_chains` | How late the worst of those was, and how many were over 250 ms late. |
+| `before_over_floor_ms`, `after_over_floor_ms` | The worst before that, and the worst from the fault's end until three seconds after every lead is in its place. |
+| `elections` | The terms that kernels began during the fault, hand-overs included. |
+| `stopped_kernels` | How many had no leader at the end of the fault. |
+| `lead_moved_s` | When another node first served that account, to within 0.2 s. Infinite if none did. |
+
+It takes `--spread`, `--run-ahead`, `--shape`, `--scale` and `--nodes`, as `bench chain` does. `--seconds` makes a fault last up to 90.
+
 ### `bench balance`
 
 It times `far` chains under the peak mix while the load is made uneven. `slow` lets one node run for a quarter of every 20 ms, `hot` puts each region's busiest third of
@@ -91,6 +135,16 @@ carries 100 bytes, and its answer runs a saved continuation. Each node has one k
 That includes the commits of the call and of its effect, but not that of the continuation. `--from client` makes the calls from
 one Java client.
 
+| `--from` | The callers |
+|---|---|
+| `vats` | Vats, in which each answer runs a step. This is the default. |
+| `client`, `once` | One Java client. With `once`, each call has a new key, in a named session. |
+| `post`, `keyed-post` | POSTs to `/call`, on 256 connections with one call in flight each. One with no key follows its redirect. |
+| `service`, `service-post` | Vats, whose counters are behind one [service](../docs/services.md): in two Java workers, or at an HTTP address. Each of the 32 callers has a lane for each counter. |
+| `websocket` | One socket, with the messages that the npm package sends. |
+
+`cpu_us_per_call` is what the nodes spent. Callers outside share their machine, and spent `client_cpu_us_per_call`.
+
 ### `bench promises`
 
 One vat holds `--count` promises from another, each with a continuation, on one node with one replica. `bytes_per_promise` is the
@@ -105,7 +159,10 @@ calls a vat on each node, 200 times a second in all. `--crash` kills the second 
 
 Three subcommands measure the rest of overload. `hog KIND` times other vats beside one that takes too much, and `surge` offers twice the
 cluster's capacity: `--help` lists their kinds. `surge` warms up for as long as
-the surge lasts, and takes the capacity before and after it: a share means little unless the two agree. `soak` looks for leaks under [faults](../docs/faults.md).
+the surge lasts, and takes the capacity before and after it: a share means little unless the two agree.
+
+`./vatline bench overload soak` looks for leaks. For an hour it ends promises in every possible way, under faults. It fails if tables,
+disks or heaps grow by over 10% between the second quarter of the run and the last, or if anything but the vats' own references is left at rest.
 
 ### `bench sizes`
 

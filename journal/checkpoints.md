@@ -91,3 +91,14 @@ it beside its old checkpoint, and switches to it in one step. Deleted rows leave
 they are a quarter of the checkpoint, or half of the resident rows.
 
 A change to a program's table first reads the old row if its object has ever saved a reference in a row. A `put` also does if the object has ever removed a row.
+
+## The bounds after packed pages and rarer checkpoints
+
+| For each replica | Bound | Past it |
+|---|---|---|
+| Overlay | Its share of a sixteenth of the heap, from 1 to 64 MiB. | The kernel waits for the checkpoint. |
+| Resident rows | Twice the overlay's bound. A waiting promise takes about 180 bytes. | The largest tables go to RocksDB. |
+| Log replayed at a restart | About ten times the resident rows, from 40 to 120 MiB | A checkpoint |
+| Log kept for a follower | 128 MiB while it is down, 8 GiB while it catches up | It gets a snapshot. |
+
+The first three can double during a checkpoint.

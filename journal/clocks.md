@@ -135,3 +135,23 @@ and commits when it is elected again. **Now every such turn asks**, which also n
 
 **Cost.** A held turn is stored in its object's stall meanwhile. In a simulated peak, where each vat's load is driven by a timer, row writes for a call rose from 6.7 to 12.4. A node asks its nearest peer first, so a question is two packets.
 Where a region has one node, such a vat waits for another region, and stops while its region is cut off.
+
+## The rules in full
+
+A machine that was suspended may see no sign of it. So a turn that **uses time**, by calling `now()` or setting a timer or timeout for a duration, takes effect only once another node has confirmed that time.
+A call from another node brings that node's time, which is enough. After any other input, such as a client's, and every three seconds, the node must ask.
+The vat then waits for one round trip to the nearest node, which also covers the calls that were queued for it. If the time was wrong, or the answer takes over a second, the turn runs again.
+In a region of four or more nodes it needs two answers. With too few nodes in reach the vat goes on waiting, and `status` says so. Other vats pay nothing.
+In such a region, a kernel whose turns use time 300 times a second asks before it takes a client's call, for at most 50 ms. So that call waits for the round trip, and those vats do not.
+
+| If | Then |
+|---|---|
+| One clock is wrong | The time does not change. `status`, the node's log and its [metrics](../docs/monitoring.md) name it. |
+| Most clocks jump, or stand still, together | That is the cluster's time. Kernels follow a jump forward within ten seconds, and timers that it passes fire then. |
+| Several machines are **suspended together**, with their clocks | Two are safe in a region of four or more. Three, or two in smaller regions, can be most of the clocks that they ask. `now()` is then stale, and a timer that is set meanwhile fires early. Stop nodes before you suspend their common host. |
+| After an outage three or more clocks answer, and none agree | Kernels start by the middle one. |
+| A node starts, and reaches no other, or only one whose clock disagrees | Its kernels wait until a clock is set or a third node starts, and `status` says so. If the other has kept running and is ahead, its time is taken. |
+| The cluster has **one node** | Its machine's clock is its time. It believes a jump once that has lasted 30 seconds, or as long as it is. Until a jump ahead is believed or undone, turns that use time wait. |
+| A kernel's time is ahead of the clocks | It runs at half speed until they catch up, so its timers and expiries take twice as long. `status` notes it. |
+
+A step of the time does not count toward the life of a key or a session. With one replica, neither does the time from a kernel's last commit to its next start. So they can last too long, but never too short.

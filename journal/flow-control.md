@@ -69,3 +69,54 @@ Logs and checkpoints make that figure swing by a third, but that run did not rul
 At d39d57f7 it passed, with `--rate 150 --seed 7` on two shared cores: 162 faults, none of 512,576 outcomes wrong, and nothing left at rest. Entries went from 23,367 to 23,808, the heap from 15.4 to 15.8 MB,
 and the disks from 614 to 621 MB. The files were also added up by kind each minute. After the first quarter, logs swung between 381 and 720 MiB with no trend, and checkpoints' tables, which hold all saved rows, between 6 and 9 MiB.
 So the swing is the logs', which each checkpoint trims. It is wider than the check's 10%, and can fail a run that has no leak.
+
+## The rules in full
+
+### Grants keep a backlog with its senders
+
+A link between two kernels may always have a small **allowance** under way. For more, the receiver gives **grants** from one
+budget, as fast as it gets through its work. It always grants a little, so no program can stop a link.
+Nothing is sent again unless it may have been lost, and a silent peer gets only small probes.
+
+A link carries many vats' calls, so it never waits for one of them. Only the mail that a vat will soon read counts against the budget. A slow vat's backlog
+therefore waits in its own inbox, and the window below slows those who fill it.
+
+### One window slows a source
+
+A **connection** is a client's session, or one vat's traffic to one kernel. It counts each call, as its messages, the settled promises that they mention and 128 bytes, from
+the send until the call is delivered or rejected, however far it is forwarded. A promise that settles while the call waits counts from then on, if its value has 512 bytes or more.
+Small calls and values are sampled.
+
+| When a connection | Its source |
+|---|---|
+| Calls a vat that is behind | Is held to what it has under way. That window grows slowly, and quickly after a second in which no call waited, but no faster than deliveries confirm. |
+| Passes the soft limit, 64 MiB | Is slowed: to 256 MiB/s at first, and to the slowest pace at twice the limit. |
+| Is at the slowest pace, 64 KiB/s | Is never stopped, so the call that would release a flood always gets through. |
+| Passes a third of the hard cap | Pauses as a whole after each turn that sends on it, for at most 250 ms. At two thirds, all its objects share the slowest pace. |
+| Passes the hard cap, 1 GiB | Is cut. |
+
+[Configuration](../docs/configuration.md#limits) has the keys. In a vat, only the object that sent is slowed: its calls wait, in order, and
+so do its steps once one of them has sent too. Many objects together could still race to the hard cap, which is why their vat pauses. Its other calls then wait behind those turns, for minutes if its inbox is long.
+A client buffers the excess, and then blocks. Resolutions are never slowed.
+
+A producer that would rather not be slowed waits for `room(reference)`, which resolves under half of the soft limit.
+
+### One scheduler shares the processor and each link
+
+A **flow** is the work that one vat or session causes. Busy flows get equal shares, and small
+pieces of work go first. A flow whose slices lately took 2 ms or wrote 64 KiB is **heavy**. Heavy flows share 2 ms or 256 KiB a commit, and those with large values or slow turns then wait for that commit.
+
+Values travel and are stored in parts of 128 KiB, with other work between them. A turn is never split, so it delays other vats by its own time.
+
+Vats also take turns in the queues that they share:
+
+| Queue | A vat with a flood in it | Others |
+|---|---|---|
+| A link | Gets a queue of its own, which outlasts a cut or a change of leader | Pass it. After 16,384 stretches of floods between other frames, the rest goes in order. |
+| Timers | Fires a few at a time, once it has over 512 steps waiting | Wait for at most 512 of each vat's timers. |
+| The directory | Sends 16 requests at a time, after its first 256 | Wait for at most about 800 of each caller's requests. |
+
+### Which references a cut leaves broken
+
+A reference that a vat lets go and is given again is whole. An object that has ever put itself in a row of its own tables counts as still holding itself.
+So does one whose large tables an earlier release wrote, until they have been searched: each try of the reference reads 10,000 rows or 4 MiB more.

@@ -85,3 +85,23 @@ passed, and two on real nodes did not.
 
 Declarations are made from the shapes that values are read with, so they cannot drift from the rules. Each has one type for both directions, the one that comes back, since that can always be sent again.
 So a `long` is `number | bigint`. The test prints 40 real results as literals and has `tsc` check them against their declarations.
+
+## The statuses and budgets in full
+
+| Status | Body |
+|---|---|
+| 200 | `{"result": VALUE}`. If the result's references cannot be kept for passing, the answer is 502 or 410 instead, and says that the call has run. |
+| 307 | Nothing has run: a POST with no key must follow this. |
+| 422 | `{"error": {"type", "message", "certainty", "origin"}}`. The certainty is `NOT_RUN` only if none of the request's calls ran. |
+| 403, 404, 409 | The same, and nothing ran: a vat that the token may not reach, one that does not exist, and a key that was used for another request. |
+| 502, 410 | The same, with the outcome unknown. After a 502, send it again with its key. A 410 is final. It means that the call's own saved outcome is unknown, as with `ResolverDropped`, that the key [may be lost](../docs/recovery.md#abandoning-lost-kernels), or that its holder has used it and either this token may not reach the vat, or the request or its result is `TooLarge`. |
+| 400, 401, 413, 503 | An error with at least a `type` and a `message`. Nothing ran. With a key, a 401 or 503 has the certainty `UNKNOWN`, since an earlier attempt may have. After the redirect they become 502, unless the node knows that no copy ran. |
+
+A message or a batch may have 24 MiB and 1,100,000 JSON tokens, and a body for `/call` 16 MiB. A value may unfold to 2,500,000 items, with the results that it names: past that it fails with `ValueTooLarge`. A batch's results may take half of a session's budget. A connection has 60 seconds to send a
+body or answer a ping. 
+Requests that are being received or are not yet saved share a budget of about a quarter of the heap. Past it, the node reads messages of over 4 KiB in turn. A POST that waits for that room for
+60 seconds gets 503 with `Overloaded`, and so does one that cannot be passed on for 10 seconds while others wait. A POST that waits for its result takes none.
+Answers to POSTs that have not been read may take another quarter. As that fills, results wait in the cluster, and past it one of over 128 KiB fails with `Overloaded` and `UNKNOWN` (502 at `/call`). Tokens that have no such answer unread share half as much again. On a WebSocket and in a POST's answer, each 64 KiB that moves counts as life.
+
+A session takes no further call while 1,024 wait in the node, or those with no result take a quarter of its budget. If they may be waiting for its own answers, it reads on, up to three quarters:
+about 75,000 calls with a heap of 512 MiB. One that stands still at its limit for 60 seconds ends with `ConnectionCut`.

@@ -49,3 +49,33 @@ The race was later ended by [metering those turns too](errors-in-turns.md#class-
 
 A note on disk that names the running turn would be certain, but each replica would die once to write it. The JVM's allocation sampler runs on the turn's own thread, but
 cannot throw into it.
+
+## The formulas
+
+A kernel's **share** is its node's heap, less 32 MiB, divided by [its kernels](../docs/configuration.md#the-cluster). Give every node the same heap, and about
+512 MiB for each kernel: with less, the largest value shrinks.
+
+| Heap, with one kernel | 64 MiB | 128 MiB | 256 MiB | 512 MiB or more |
+|---|---|---|---|---|
+| Largest value | 1 MiB | 2 MiB | 8 MiB | 16 MiB |
+
+| What | Limit | Past it |
+|---|---|---|
+| A value | A 26th of the share, rounded down to a power of two | The turn or request fails with `TooLarge`. |
+| One turn or request | Three such values | The same. |
+| Different references that one turn or request saves | One for each 580 bytes of all the shares together: 400,000 with a heap of 256 MiB. One that is sent counts twice. New objects, and those already in the object's fields that stay there, do not count. | The same. |
+| Copies of references that one turn or request sends | All the shares together. Each message counts 100 bytes for each reference in it or in its settled promises, 600 for an unresolved promise, and 1,000 for one that is new or whose answer will live in the sender's kernel: 5 million, 800,000 or 500,000 with a heap of 512 MiB. A promise that settled through more than 32 others adds about 12 bytes for each of those that is not known to have retired. | The same. The kernel then asks which have retired, so a second try may fit. |
+| A feed's entry whose promises have settled to over 31 MiB | Its failures' texts can take an eighth of all the shares together, or 32 MiB if that is more. Past 25,000 promises that are replaced, it must fit in those shares, at 5,000 bytes for each of them, 1,200 for each reference and 8 for each byte of those texts. | `read` fails with `TooLarge` until the node has a larger heap. Nothing is lost. |
+| One request from a client | Four such values, counting 8 bytes for each reference | It is not read, and the client ends with `ConnectionRefused`. |
+| Unresolved promises that one turn's or request's steps await | They count with its copies, at 240 bytes for each pair of a step and a promise: 2 million with a heap of 512 MiB. | The turn or request fails with `TooLarge`. |
+| Failed pipelines that a moving vat keeps for a retry, if their later calls mention promises | Half of all the shares, and at most 512 MiB. Each counts about 3,000 bytes, and four times its values of under 256 KiB: 80,000 small ones with a heap of 512 MiB. | The move fails with `MoveFailed`, and a drain waits. Retry or dismiss the failures. |
+| Resolved promises with pipelined calls whose holders have yet to hear, in a kernel that a vat leaves | One for each 1,000 bytes of all the shares, and at most 500,000. Only a silent or slow kernel leaves so many. | A move waits for a minute, and fails with `MoveFailed`. |
+| Cached rows of each table | `cached_rows`, or one for each 14,000 bytes of the share | The rest are on disk. |
+| Clients of a node | `max_clients`, or one for each 48 KiB of its heap | They are refused, and try again. |
+| Large packets that a loop is reading | A 64th of the heap and at most 16 MiB, and one packet more, for each of three kinds | Others wait in their sockets, in turn. One that stalls for 5 s while they wait is closed. |
+| Results on their way to clients | A 16th of the share, and 1 MiB for one client | They wait on disk, in turn. Small ones still go. |
+| Frames on their way to other kernels | A 16th of the share, and 6 MiB on one link | They wait on disk. A link may always use its [allowance](flow-control.md#grants-keep-a-backlog-with-its-senders). |
+
+A turn can drop millions of references, and later steps release them. Each different reference that it sends or newly saves takes a few hundred bytes until its batch ends, so two turns near that limit at once can end a node.
+
+One packet from a client may have 32,768 messages and 200,000 acts, or its connection is refused. The Java client stays below that.

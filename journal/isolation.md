@@ -129,3 +129,22 @@ never made.
 An error in a turn changes nothing that other turns use. A call out of the program starts only with 96 KiB of stack to spare, so an
 overflow strikes before it and not inside it. If a read of the kernel's rows throws all the same, the kernel is opened again from its
 last commit, and the turn runs again.
+
+## Where the limits bend
+
+The limits also cover reading the object and its message, and the memory limit covers static initializers.
+Saved values of 64 KiB or more (the object, its step, and two rows or results) are read with three times the time, and any memory while half of the heap is free.
+Except under a debugger, even a turn that is stuck in one JDK call is stopped.
+That needs the launcher's `--enable-native-access=ALL-UNNAMED`, and with the serial or parallel collector its `-XX:+UseCountedLoopSafepoints`.
+
+If no limit can stop a turn, its node tells the other replicas before it exits.
+
+| The turn | Its node | It is parked |
+|---|---|---|
+| Goes on for 2 s past its limit of time, as in reading a silent socket | Exits 8 s later, if the turn has not ended | By the next leader |
+| Fills the heap, having allocated a quarter of it since half was free | Exits | By the next leader |
+| Calls `System.exit`, in a trusted program | Exits with 70 | By the next leader |
+| Is running when the process or its kernel fails in any other way | Is restarted by its supervisor, or opens the kernel again | Only if its next try fails too. That can take several restarts. |
+
+A vat's constructor or a turn of the directory fails instead. `parked --retry` runs the turn again, so mend its cause first.
+A kill from outside counts as such a failure. Once a try has ended well, or the turn is parked, nothing more is held against it or against equal calls.

@@ -19,3 +19,10 @@ The number never falls, since kernels are not merged. A smaller node that joins 
 
 A kernel's loop is its number modulo the loops. Dealt out in turn, the six kernels of each of three nodes would have shared two loops, so the planner prefers a node whose loop is free.
 A restore still deals them out in turn, unless `kernels_per_node` is set.
+
+## The rule
+
+Without `kernels_per_node`, a cluster is founded with one kernel for each node, and adds more as soon as every node has room. A node has room for two kernels for
+each three cores, if it has 512 MiB of heap for each, and for 16 at most. If the founders would then have over 64, it takes fewer, down to one for each three cores,
+since more kernels mean more packets. The number never falls, so add no node that is smaller than the others.
+For a cluster that is restored from a backup, set it to what the old one had, so that each kernel gets a thread of its own.

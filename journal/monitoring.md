@@ -101,3 +101,18 @@ Plain sampling avoids that, but never sees a method that runs once an hour. So a
 A turn that is not timed pays for one random number. In `MethodTimesTest`, under 1% of a million turns are timed, and each method's count is within 5%.
 
 The time starts with the turn, since a call carries no time of arrival, and storing one would cost every call. A name gets a series only once it has succeeded, or a caller could use up the places with made-up ones.
+
+## Thresholds and bounds
+
+**Longest inboxes** shows the vats that are behind. The console and `status` both name one that has 100 messages or more, and would need five seconds for them.
+They name a session or a service that has not answered a call for a minute, with the count and the oldest's age. If the cause is known, such as a named session with no client, they do so after five seconds, and `status` exits with 3.
+They also name a certificate 30 days before it expires, and an authority 180. Once it has, `status` exits with 3.
+
+A kernel times its first 100 turns in each second and one in 128 of the rest, so a busy one's figures for methods are estimates. Each thread names the first 100 methods that succeed, and adds up all others as `*`.
+
+Each request and each committed turn is a span, named for its method. It has `vatline.vat` or `vatline.session`, `vatline.kind`, `vatline.kernel`, `vatline.ran_us` and, on
+failure, `error.type`. Its service is `vatline`, with the cluster as namespace, the node as instance, and `cloud.region`. Arguments, failures' messages, `tracestate` and calls to clients' objects are not recorded.
+
+Calls never wait for tracing. Spans past 2,000 a second on a loop are skipped. They are dropped once 8,192 wait for the collector, after five failed posts, or if the collector rejects them.
+A collector can ask for a pause of up to a minute with `Retry-After`.
+A trace ends at 1,000 turns deep. Each loop keeps its last 8,192 spans in memory for the console, which draws at most 1,000.

@@ -64,3 +64,15 @@ A vat whose sends are refused by a cut fails millions of them, with no message t
 The oracle's rules are not relaxed for parking, and one is added: an object's parked turn is its next. 40,000 seeds on bare kernels, with
 8% of turns parked amid crashes, pacing and cuts, had no violation. One mutant survives the suite's 500: not settling a stalled call's `via` again
 when it is let go. That matters only if the vat got the promise from a call just ahead in the same stall, and before its answer came. `ResolutionFirstTest` arranges that.
+
+## The rarer cases
+
+The [manual](../docs/guarantees.md#parked-turns) has the rules for parked turns and unseen failures. These are their edges.
+
+- A call that came through more than 32 promises may have forgotten which. So it also waits behind parked steps on promises that `abandon` has broken.
+- If a promise of data leads to an object of the step's own vat, `get()` throws a `Failure` and the step is not parked, since calls through that promise would stop the object. In a call, `get()` always throws. Either way the promise has `succeeded()`.
+- A look at a failed result does not count if that turn is undone for another reason, or if the vat that waits is ended before the failure reaches it.
+- Until a caller has looked or let go, its failed call is kept but not listed.
+- No client can act on a failure and save that it has looked in one step. So if it dies just after being told, the failure is listed too, and cannot be retried.
+- A keyed POST's failure that no attempt was given is listed when its key expires.
+- If an operator fails a parked turn and nobody uses its result, it can be retried from `failures`.

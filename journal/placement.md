@@ -93,3 +93,14 @@ and chance alone passed the factor of 1.7. The starvation also came in waves, an
 
 A stall now counts only if it is 25 points over the region's median, taken from the worse of each node's last two periods, while its own figure is the better.
 With such waves, 90 modelled nodes made 50 versions of the map in three minutes before, and make none now. Nor did the eighteen real ones, in two runs. The price is that where over three quarters of all probes are late, no node is slow by its stalls.
+
+## The thresholds
+
+| What it finds | What it does | After |
+|---|---|---|
+| A machine runs at under 60% of its region's usual speed | Followers take over its kernels | 6 to 10 s |
+| It stays slow | Its replicas are copied elsewhere. It gets work again 30 s after it recovers. | 35 s |
+| A node's kernels take 15% more time than the region's mean | All but its busiest leader or replica can move away. Below 50% more, a follower goes only to a node with fewer replicas. | 15 s |
+| A node's vats take 12% more time than the mean, and at least 3% of a core | Vats move to the idlest kernels over nine seconds, those over 64 MiB last. The busiest vat stays. | 15 s |
+
+A kernel that has moved is left alone for 15 s, doubling with each move up to 16 minutes.

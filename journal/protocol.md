@@ -22,7 +22,7 @@ left out of fences. Frames within one kernel need no packet, but they have posit
 | Stranded, Renew | a frame's sender; the home | See [lost kernels](../docs/protocol.md#lost-kernels). |
 | Debit, Debited | a call's source; where the call waits | An answer has come for a waiting call, and [counts against its connection](bugs/late-answers-uncounted.md). |
 | Inquiry, Retired | a promise's home; the asker | Which promises of a long `via` nobody holds any more, so that they can be [left out](bugs/paths-of-promises-that-nobody-holds.md). |
-| Credit | a call's source | The call is no longer under way. It also says whether its receiver is behind, which gives the source a [window](../docs/overload.md#one-window-slows-a-source). |
+| Credit | a call's source | The call is no longer under way. It also says whether its receiver is behind, which gives the source a [window](../docs/overload.md#how-a-sender-is-slowed). |
 
 Counts, closes, credits, Unseen frames and acknowledgments are lazy: they wait up to 100 ms for other traffic to ride on, and an acknowledgment of
 less than 8 KiB waits up to 400 ms. A lazy frame never

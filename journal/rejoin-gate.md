@@ -166,7 +166,7 @@ The last row is as it should be: with peers, the gate makes a shortened log harm
 
 ## All the rules
 
-An old disk looks like any other, so every restart is suspect. The [manual](../docs/storage.md#the-gate) has the rule, and [one entry](bugs/gate-holes-during-moves.md) the reasons. Before a replica takes part:
+An old disk looks like any other, so every restart is suspect. The [manual](../docs/storage.md#the-rejoin-check) has the rule, and [one entry](bugs/gate-holes-during-moves.md) the reasons. Before a replica takes part:
 
 1. It asks every other voter and learner what it has on disk. If one is empty and no leader is confirmed, it also asks every member that the cluster
    map names, coming or leaving, and then does not wait for a former voter that the map shows as removed.
@@ -192,3 +192,25 @@ term, the gate opens however many are empty.
 A newcomer joins as a learner, and votes once it has caught up. A member that is silent is removed before its
 replacement is promoted, and one that answers is removed after. A leader that must leave hands over first. Any leader
 resumes a change that another began. Once a change is appended, nothing commits before it does.
+
+### Later rules
+
+Moves, late maps and damage refined the check. Every replica that starts now does this:
+
+1. It asks everybody who may have a vote, by the best log that it hears of: the voters, the learners, and the former voters until the last change is known to have committed.
+2. If one of those is empty or damaged, or there is only one voter, the group may have moved on. It then also asks every node that the map gives the kernel to, coming or leaving,
+   and its map must be as new as that of any empty replica.
+3. It takes the highest term that it heard, and helps elect no log behind the best that could be elected.
+4. It stays shut if the empty and damaged disks could have held a commit alone. A replica that meets damage as it runs does not count, if another has all that it had.
+
+A damaged replica that hears of no leader lends the end of its log to any sound one that is behind, so neither rule 4 nor an override loses those entries.
+
+A leader excuses rules 2 and 4, and lets a newcomer skip rule 1. But it is believed only if enough replicas that are past their own gates confirm its term.
+
+A voter whose disk hangs for three seconds loses its vote, as a silent one does. One whose process is only paused, while its machine's TCP still answers, has 15 s.
+When a replica moves, the new one catches up and then shares the old one's vote, so no region ever has two votes.
+
+A node whose volume seems unmounted gets no replicas, because mounting it would hide them. It seems so while one of its replicas is empty, is a kernel's only one and does not serve,
+or belongs to a kernel that has lost history. A move that would leave most of a kernel's replicas on such nodes is called off once most of its old nodes are up. A drain or a retirement that has no other node waits.
+
+A kernel that has had a lost frame takes no later one from its sender, so calls that were confirmed meanwhile are never dropped as repeats.

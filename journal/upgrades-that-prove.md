@@ -67,3 +67,35 @@ Three pieces of code kept old programs running: one let [a static cache](bugs/de
 [ran a turn again](bugs/move-parks-a-first-release-set.md) after searching a program's history for unsorted types. Such turns are now parked, and lose nothing.
 
 **Tests.** `ParameterOrderTest`, `ConstructorWorkTest`, `FirstValuesTest`, `TimelessCodeTest`, `RegistryTest`, `UpgradeTest.resultsAndResolvers*`.
+
+## The finer rules
+
+The [manual](../docs/upgrades.md) has the common changes. The refusals explain these.
+
+| Change | Result |
+|---|---|
+| Change a table's key, or give its record a migration | Refused. Add a table, and move the rows in steps. |
+| Change the constructor or conversion that makes a key | Refused, unless removals are allowed, or it only checks a key that has no array. Allow them only if it makes the same keys as before. |
+| Change a field or component that an upgrade added | Old objects and rows may still lack it. Refused if it would then be null, if it loses its initializer, or if only the constructor could set it. So is removing a component from beside one that is not `Optional`. |
+| Give such a field another first value, or make such a component `Optional` | Refused, unless removals are allowed. What has not been saved since the addition then gets the new value, or an empty one. |
+
+You can rename a parameter. If you rename two of one type, or the jar has no parameter names, the method's code must be unchanged, or you must vouch for it: `--vouch parameters:app.Ledger.settle`.
+
+A migration that begins by assigning a field must take it if any object can have it already, or that value would be lost: `since = old.since().orElse(now());`.
+
+A component that a record's migration takes must be `Optional` if it would be null in what was saved. A record that takes the place of one in a later form
+needs a migration from each of that one's forms. If instead the record that its migration takes gains one, removals must be allowed once.
+
+A library counts because it could hide a clock, and so does a JDK class that only trusted programs may use. Joda-Money, Guava's immutable collections and Kotlin's collections have none, so they do not count.
+
+To leave empty a new field that only the constructor sets or fills, make the newest migration an empty method, or allow removals.
+
+A rollback is refused if that version cannot run, or if an earlier release stored it with its parameters in another order.
+
+An object that was adopted from the class path stays parked, until an upgrade decides, in these cases:
+
+| The object | The upgrade |
+|---|---|
+| Lacks a field of the adopting version | Marks the field `@SavedAs` with its old name, or has a migration that begins by assigning it. If other objects have the field, take it as an `Optional`. |
+| Has an empty table beside a field or rows that its class does not know | Marks the table `@SavedAs` with its old name, or with its own if it is no renaming. Or a migration takes the field. |
+| Has a record whose migration takes another record in the same form | Gives that record a migration from that form too. |
