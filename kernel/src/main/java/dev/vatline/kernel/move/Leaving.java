@@ -167,7 +167,7 @@ public final class Leaving {
             times.remove(peeked.vat);
         }
         if (peeked.canBeGivenUp() && isRetiring.test(peeked.target)) {
-            giveUp(edit(peeked), "kernel " + peeked.target + " is being retired");
+            giveUp(edit(peeked), Errors.targetIsRetiring(peeked.target));
         } else if (mustGiveUp(peeked)) {
             giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
         } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
@@ -297,8 +297,12 @@ public final class Leaving {
     }
 
     private void giveUp(MoveOut move, String reason) {
+        giveUp(move, Errors.moveFailed(reason));
+    }
+
+    private void giveUp(MoveOut move, Outcome.Failure failure) {
         shipping.forget(move.vat);
-        protocol.places.settle(move.promise, Errors.moveFailed(reason));
+        protocol.places.settle(move.promise, failure);
         finish(move, Step.CANCEL);
     }
 

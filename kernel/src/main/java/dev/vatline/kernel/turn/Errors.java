@@ -99,6 +99,11 @@ public final class Errors {
                 "calls on this reference had to follow something that was lost with an abandoned kernel: renew it, or let it go");
     }
 
+    /** The directory then chooses another target for the move. */
+    public static Outcome.Failure targetIsRetiring(int kernel) {
+        return moveFailed("kernel " + kernel + " is being retired");
+    }
+
     /** The vat stays where it was, and is unharmed. */
     public static Outcome.Failure moveFailed(String why) {
         return unknown("MoveFailed", "the vat was not moved, because " + why);

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Failure;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -12,6 +15,7 @@ import java.util.Optional;
 /**
  * Moves the vats whose names are in one shard. It has the target fetch the program, has the source's kernel move the vat, and
  * records the new kernel. Lookups go on meanwhile. Another move, an end, and the making of a vat beside it wait.
+ * If the target begins to retire before the vat has stopped, it chooses another.
  */
 record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps.OfRelocation {
     /** What keeps a vat in its kernel. */
@@ -30,6 +34,9 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     }
 
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    /** The vat's kernel can hear of a retirement before this one does. */
+    private static final Duration MAP_LAG = Duration.ofMillis(200);
 
     /** It takes its place among the requests about the name by looking that up. */
     @Override
@@ -51,45 +58,46 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
         if (vat == null || !root.succeeded() || hosts.nameOf(root.get()) != hosts.nameOf(vat.root())) {
             throw new Refusals.NoSuchVat(move.name());
         }
-        int source = hosts.kernelOf(vat);
-        boolean isInRegion = move.region().equals(Optional.of(hosts.regionOf(source)));
-        boolean isEvicted =
-                move.authority() == Move.Authority.BALANCING && hosts.topology().isRetiring(source);
-        // Tied vats stay together: asking for their own retiring kernel sends them all to its heir.
-        Optional<Integer> wanted =
-                isEvicted && !vat.tie().equals(Optional.of(Tie.NONE)) ? Optional.of(source) : move.kernel();
-        int target = isInRegion ? source : hosts.chooseKernel(move.name(), wanted, move.region());
-        if (target == source) {
+        int target = chooseTarget(move, vat);
+        if (target == hosts.kernelOf(vat)) {
             return Promise.of(shard.entry(move.name(), vat));
         }
-        if (!isEvicted) {
-            check(move, vat, source, target);
-        }
-        AdoptedClasses adopter = vat.program().isEmpty() ? hosts.adopter() : null;
-        Promise<Void> prepared = adopter != null
-                ? hosts.at(target).prepareForAdopted(adopter)
-                : hosts.at(target).prepareFor(vat.program());
-        Promise<Directory.Entry> result = hosts.within(PATIENCE, prepared).sendVat(move.name(), target, prepared);
+        Promise<Directory.Entry> result = prepare(move, vat, target);
         shard.moves().put(move.name(), result);
         return result;
     }
 
+    /** The move keeps its place, so that later requests about the name go on waiting for it. */
     @Override
-    public Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared) {
-        if (!prepared.isSettled()) {
-            String why = "kernel " + target + " does not answer, or cannot get the vat's program";
-            return finishMove(name, target, Promise.failed(new Refusals.MoveFailed(why)));
+    public Promise<Directory.Entry> chooseAgain(Move move) {
+        try {
+            Shard.Listing vat = shard.listing(move.name(), Reach.UNLIMITED);
+            return prepare(move, vat, chooseTarget(move, vat));
+        } catch (Refusal refusal) {
+            shard.moves().remove(move.name());
+            return Promise.failed(refusal);
         }
-        if (!prepared.succeeded() || !shard.vats().containsKey(name)) {
-            return finishMove(name, target, prepared);
-        }
-        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
-        Promise<Void> moved = hosts.at(hosts.kernelOf(vat)).dispatch(vat.root(), target);
-        return hosts.after(moved).finishMove(name, target, moved);
     }
 
     @Override
-    public Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved) {
+    public Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared, Optional<Move> request) {
+        if (!prepared.isSettled()) {
+            String why = "kernel " + target + " does not answer, or cannot get the vat's program";
+            return finishMove(name, target, Promise.failed(new Refusals.MoveFailed(why)), request);
+        }
+        if (!prepared.succeeded() || !shard.vats().containsKey(name)) {
+            return finishMove(name, target, prepared, request);
+        }
+        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
+        Promise<Void> moved = hosts.at(hosts.kernelOf(vat)).dispatch(vat.root(), target);
+        return hosts.after(moved).finishMove(name, target, moved, request);
+    }
+
+    @Override
+    public Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved, Optional<Move> request) {
+        if (request.isPresent() && request.get().authority() != Move.Authority.BALANCING && metRetirement(moved, target)) {
+            return hosts.after(MAP_LAG).chooseAgain(request.get());
+        }
         shard.moves().remove(name);
         if (!moved.succeeded()) {
             return Promise.failed(moved.failure().orElseThrow());
@@ -107,6 +115,33 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
         shard.vats().put(name, vat);
         hosts.scope().add(new Act.Locate(hosts.nameOf(vat.root())), 0);
         return Promise.of(shard.entry(name, vat));
+    }
+
+    private int chooseTarget(Move move, Shard.Listing vat) {
+        int source = hosts.kernelOf(vat);
+        boolean isInRegion = move.region().equals(Optional.of(hosts.regionOf(source)));
+        boolean isEvicted =
+                move.authority() == Move.Authority.BALANCING && hosts.topology().isRetiring(source);
+        // Tied vats stay together: asking for their own retiring kernel sends them all to its heir.
+        Optional<Integer> wanted =
+                isEvicted && !vat.tie().equals(Optional.of(Tie.NONE)) ? Optional.of(source) : move.kernel();
+        int target = isInRegion ? source : hosts.chooseKernel(move.name(), wanted, move.region());
+        if (target != source && !isEvicted) {
+            check(move, vat, source, target);
+        }
+        return target;
+    }
+
+    private Promise<Directory.Entry> prepare(Move move, Shard.Listing vat, int target) {
+        AdoptedClasses adopter = vat.program().isEmpty() ? hosts.adopter() : null;
+        Promise<Void> prepared = adopter != null
+                ? hosts.at(target).prepareForAdopted(adopter)
+                : hosts.at(target).prepareFor(vat.program());
+        return hosts.within(PATIENCE, prepared).sendVat(move.name(), target, prepared, Optional.of(move));
+    }
+
+    private static boolean metRetirement(Promise<Void> moved, int target) {
+        return moved.failure().map(Failure::message).equals(Optional.of(Errors.targetIsRetiring(target).message()));
     }
 
     private void check(Move move, Shard.Listing vat, int source, int target) {

@@ -72,9 +72,11 @@ interface Steps {
     interface OfRelocation {
         Promise<Directory.Entry> startMove(Move move, Promise<Remote> root);
 
-        Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared);
+        Promise<Directory.Entry> chooseAgain(Move move);
 
-        Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved);
+        Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared, Optional<Move> request);
+
+        Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved, Optional<Move> request);
     }
 
     interface OfBuilder {

@@ -97,6 +97,10 @@ final class VatMover {
         }
     }
 
+    private static boolean isExcused(Failure failure) {
+        return EXCUSES.contains(failure.type()) && !failure.message().endsWith("is being retired");
+    }
+
     private void moveSoon(String vat, CompletableFuture<Void> done) {
         world.after(
                 Duration.ofMillis(dice.nextInt(persists ? LONGEST_PERSISTENT_REST_MILLIS : LONGEST_REST_MILLIS)),
@@ -124,7 +128,7 @@ final class VatMover {
                                 }
                                 if (error == null && target.allowed.contains(entry.kernel())) {
                                     moveSoon(vat, done);
-                                } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
+                                } else if (error instanceof Failure failure && isExcused(failure)) {
                                     if (persists) {
                                         moveSoon(vat, done);
                                     } else {

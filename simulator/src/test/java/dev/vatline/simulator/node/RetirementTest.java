@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import java.util.Optional;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -142,6 +144,23 @@ class RetirementTest {
         assertThat(AuditLog.read(probe, Instant.EPOCH).entries()).containsAll(entriesBefore);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 120, 200})
+    void aMoveGoesToTheHeirIfItsTargetBeginsToRetire(int headStartMillis) {
+        List<Directory.Entry> moved =
+                moveWhileKernel3Retires("", headStartMillis, name -> Move.to(name, 3, Move.Authority.FORCED));
+
+        assertThat(moved).extracting(Directory.Entry::kernel).contains(2).isSubsetOf(2, 3);
+    }
+
+    @Test
+    void aMoveToARegionDoesNotFollowAKernelThatLeavesIt() {
+        List<Directory.Entry> moved = moveWhileKernel3Retires(
+                "east", 40, name -> new Move(name, Optional.empty(), Optional.of("west"), Move.Authority.FORCED));
+
+        assertThat(moved).extracting(Directory.Entry::region).containsOnly("west");
+    }
+
     @Test
     void aKernelThatIsDownIsNoHeir() {
         world.node("west-0").destroy();
@@ -254,6 +273,20 @@ class RetirementTest {
                                 after.lookup("tally" + n, Tally.class).count(2)))
                         .isEqualTo(2));
         assertThat(restored.map().openKernels()).hasSize(4);
+    }
+
+    private List<Directory.Entry> moveWhileKernel3Retires(String into, int headStartMillis, Function<String, Move> request) {
+        Client client = clientOn(0);
+        List<String> names = IntStream.range(0, 12).mapToObj(n -> "tally" + n).toList();
+        names.forEach(name -> client.await(Traffic.create(client, name, 0).count(1)));
+        List<Promise<Directory.Entry>> moves = names.stream().map(request).map(client.frontDesk()::move).toList();
+        world.run(Duration.ofMillis(headStartMillis));
+        retire(into, 3);
+
+        List<Directory.Entry> moved = moves.stream().map(client::await).toList();
+        assertThat(client.await(client.list("", "", 100))).extracting(Directory.Entry::kernel).containsOnly(2);
+        assertThat(names).map(name -> client.await(client.lookup(name, Tally.class).count(2))).containsOnly(2L);
+        return moved;
     }
 
     private Client clientOn(int kernel) {
