@@ -21,7 +21,7 @@ final class LoadMonitor {
     private final SpeedProbe probe;
     private final LoadHistory history;
     private final Storage storage;
-    private volatile DiskReport disk = DiskReport.NONE;
+    private volatile DiskReport disk;
     private boolean isMeasuringDisk;
 
     /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
@@ -30,6 +30,7 @@ final class LoadMonitor {
         this.isOn = isOn;
         control = machine.control();
         storage = machine.storage();
+        disk = DiskReport.measure(storage);
         probe = new SpeedProbe(control, machine.cpu());
         history = new LoadHistory(shards.all().size());
     }
@@ -47,6 +48,11 @@ final class LoadMonitor {
     /** As of the last period. Any thread may ask. */
     DiskReport disk() {
         return disk;
+    }
+
+    /** Any thread may ask. */
+    long defaultQuotaBytes() {
+        return disk.defaultQuotaBytes(storage.disk().freeBytes(), storage.disk().totalBytes());
     }
 
     void stop() {

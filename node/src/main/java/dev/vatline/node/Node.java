@@ -91,7 +91,6 @@ public final class Node implements Acceptor {
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
         time = new ClusterTime(firstLoop);
-        self.setDisk(machine.storage().disk());
         self.setClock(() -> time.nowMillis(firstLoop));
         var incarnations = new Incarnations(
                 self, firstLoop.wallMillis(), machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
@@ -113,6 +112,7 @@ public final class Node implements Acceptor {
                 .toList());
 
         load = new LoadMonitor(machine, shards, tuning.balances());
+        self.setDefaultQuota(load::defaultQuotaBytes);
         PeerRouter peers = shards.first().peers;
         map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning, new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);

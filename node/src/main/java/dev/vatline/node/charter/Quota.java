@@ -2,7 +2,6 @@ package dev.vatline.node.charter;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.runtime.Grant;
 import java.util.Comparator;
 import java.util.List;
@@ -20,16 +19,6 @@ public record Quota(String vats, long bytes) {
                 .filter(quota -> Grant.matches(List.of(quota.vats), vat))
                 .max(Comparator.comparingInt(
                         quota -> quota.vats.equals(vat) ? Integer.MAX_VALUE : quota.vats.length()));
-    }
-
-    /**
-     * For a vat that has none. Once a disk is half full, a vat may be as large as the free space, which a compaction of its rows
-     * needs. A tenth of the disk is always allowed, so that small vats are not blamed for what fills it.
-     */
-    static long defaultBytes(long freeBytes, long totalBytes) {
-        return freeBytes >= totalBytes / 2
-                ? Long.MAX_VALUE
-                : Math.max(Math.max(freeBytes, totalBytes / 10), Surroundings.LEAST_QUOTA_BYTES);
     }
 
     void write(Encoder out) {

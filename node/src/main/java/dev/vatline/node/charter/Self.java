@@ -3,7 +3,6 @@ package dev.vatline.node.charter;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
-import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -221,9 +220,9 @@ public final class Self implements Topology {
         return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(defaultQuota::getAsLong);
     }
 
-    /** Gives it the disk that the default quota follows. */
-    public void setDisk(Disk disk) {
-        defaultQuota = () -> Quota.defaultBytes(disk.freeBytes(), disk.totalBytes());
+    /** @param bytes what a vat that has no quota may save */
+    public void setDefaultQuota(LongSupplier bytes) {
+        defaultQuota = bytes;
     }
 
     public void adopt(Charter charter) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.load;
 
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.log.Storage;
 import java.util.List;
 
@@ -36,5 +37,17 @@ public record DiskReport(long freeBytes, long totalBytes, List<Stored> replicas)
 
     public boolean isNearlyFull() {
         return freeBytes < marginBytes();
+    }
+
+    /**
+     * What a vat that has no quota may save. Once a disk is half full, that is the free space, which a compaction of its rows
+     * needs. A tenth of the disk is always allowed, so that small vats are not blamed for what fills it. Vats are weighed before
+     * compression, so there is no limit while every replica's files are within it, with all that has been written since this report.
+     */
+    public long defaultQuotaBytes(long freeNowBytes, long totalNowBytes) {
+        long roomBytes = Math.max(Math.max(freeNowBytes, totalNowBytes / 10), Surroundings.LEAST_QUOTA_BYTES);
+        long writtenBytes = Math.max(0, freeBytes - freeNowBytes);
+        boolean allFit = replicas.stream().mapToLong(Stored::bytes).max().orElse(0) <= roomBytes - writtenBytes;
+        return freeNowBytes >= totalNowBytes / 2 || allFit ? Long.MAX_VALUE : roomBytes;
     }
 }

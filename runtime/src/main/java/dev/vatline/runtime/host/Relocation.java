@@ -1,11 +1,11 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.api.Refusal;
-import dev.vatline.api.Failure;
-import dev.vatline.kernel.turn.Errors;
 import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Act;
@@ -95,7 +95,9 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
 
     @Override
     public Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved, Optional<Move> request) {
-        if (request.isPresent() && request.get().authority() != Move.Authority.BALANCING && metRetirement(moved, target)) {
+        if (request.isPresent()
+                && request.get().authority() != Move.Authority.BALANCING
+                && metRetirement(moved, target)) {
             return hosts.after(MAP_LAG).chooseAgain(request.get());
         }
         shard.moves().remove(name);
@@ -141,7 +143,9 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     }
 
     private static boolean metRetirement(Promise<Void> moved, int target) {
-        return moved.failure().map(Failure::message).equals(Optional.of(Errors.targetIsRetiring(target).message()));
+        return moved.failure()
+                .map(Failure::message)
+                .equals(Optional.of(Errors.targetIsRetiring(target).message()));
     }
 
     private void check(Move move, Shard.Listing vat, int source, int target) {

@@ -1,7 +1,5 @@
 package dev.vatline.simulator.node;
 
-import java.util.Optional;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -31,6 +29,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -275,17 +275,23 @@ class RetirementTest {
         assertThat(restored.map().openKernels()).hasSize(4);
     }
 
-    private List<Directory.Entry> moveWhileKernel3Retires(String into, int headStartMillis, Function<String, Move> request) {
+    private List<Directory.Entry> moveWhileKernel3Retires(
+            String into, int headStartMillis, Function<String, Move> request) {
         Client client = clientOn(0);
         List<String> names = IntStream.range(0, 12).mapToObj(n -> "tally" + n).toList();
         names.forEach(name -> client.await(Traffic.create(client, name, 0).count(1)));
-        List<Promise<Directory.Entry>> moves = names.stream().map(request).map(client.frontDesk()::move).toList();
+        List<Promise<Directory.Entry>> moves =
+                names.stream().map(request).map(client.frontDesk()::move).toList();
         world.run(Duration.ofMillis(headStartMillis));
         retire(into, 3);
 
         List<Directory.Entry> moved = moves.stream().map(client::await).toList();
-        assertThat(client.await(client.list("", "", 100))).extracting(Directory.Entry::kernel).containsOnly(2);
-        assertThat(names).map(name -> client.await(client.lookup(name, Tally.class).count(2))).containsOnly(2L);
+        assertThat(client.await(client.list("", "", 100)))
+                .extracting(Directory.Entry::kernel)
+                .containsOnly(2);
+        assertThat(names)
+                .map(name -> client.await(client.lookup(name, Tally.class).count(2)))
+                .containsOnly(2L);
         return moved;
     }
 
