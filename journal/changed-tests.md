@@ -635,3 +635,5 @@ Another model that made none of them read what the second reading left out, and 
 The random runs with a quota now start their tenants once every node has it. About one run in a hundred had a tenant grow on a node that had not heard yet, which the manual now states.
 
 `RecentRowsTest` is looser. Recent rows now share one array, where two can collide, so it demands that over 95% of 10,000 small rows stay cached, and no longer all. Its check of their values is unchanged.
+
+`LateRelayTest` demanded that the second call run, after the first or without it. But nobody can tell its caller that the first has run. It now demands that the second is stranded, and that all others run once and in order.

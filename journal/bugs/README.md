@@ -176,7 +176,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An object took no call again, though nothing was parked](stalled-call-never-woken.md)
 - [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
 - [A kernel moved onto an abandoned node, which then drained for ever](a-kernel-moved-onto-an-abandoned-node.md)
-- [A call can overtake one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
+- [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [An object's broken reference to itself mended without `renew`](a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](migration-reads-zero.md)
 - [An older key answered another request that had a completed stage or a set of alike items](older-key-answers-another-request.md)

@@ -31,6 +31,11 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
             if (arrived instanceof Call call) {
                 protocol.replies.reject(call, Errors.abandoned(next));
             }
+            if (!protocol.abandonments.isRepaired(next)) {
+                gate.holdRelayed(
+                        position, MoveFrame.objectOf(arrived), new MoveFrame.Relayed(next, Position.NONE, earlier));
+                return;
+            }
             // The vat may live on elsewhere, and then no later call must run in this one's
             // place.
             finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, true));
@@ -58,10 +63,9 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
     /** Follows a frame's passing here. If another kernel relayed it, that one is told. */
     void confirm(Envelope envelope) {
         if (envelope.frame() instanceof MoveFrame.Detour detour) {
-            boolean isStranded = envelope.isStranded() && !(detour.frame() instanceof Frame.Renew);
             tell(
                     envelope.position(),
-                    new MoveFrame.Reached(detour.position(), MoveFrame.objectOf(detour), self, isStranded));
+                    new MoveFrame.Reached(detour.position(), MoveFrame.objectOf(detour), self, envelope.isStranded()));
         }
     }
 
@@ -75,7 +79,7 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
     }
 
     /** Strands the frames that were relayed to a kernel which has been abandoned. */
-    void abandon(int peer) {
+    void giveUpOn(int peer) {
         for (long position : gate.relayedTo(peer)) {
             finish(
                     position,

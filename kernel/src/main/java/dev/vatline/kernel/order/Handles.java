@@ -111,11 +111,25 @@ public final class Handles {
         if (abandonments.isEmpty() || Names.kind(handle.name) != Names.Kind.OBJECT || !homes.hasMoved(vat)) {
             return;
         }
-        boolean isLost = Arrays.stream(handle.fence())
-                .anyMatch(position -> abandonments.has(handle.home) || links.isKnownStranded(handle.home, position));
-        if (isLost || Errors.stranded().equals(entry.cut)) {
+        if (followsLoss(entry)) {
             exports.strandForOwner(vat, handle.name);
         }
+    }
+
+    /** Whether an object's entry follows frames that went to an abandoned kernel, or is stranded. */
+    boolean followsLoss(Entry entry) {
+        Handle handle = entry.handle;
+        handle.prune(links);
+        boolean isWayLost = abandonments.has(handle.home)
+                || Arrays.stream(handle.followed())
+                        .anyMatch(position -> position == Position.lost(Position.sender(position))
+                                || links.isKnownStranded(handle.home, position));
+        return (isWayLost && handle.fence().length > 0) || Errors.stranded().equals(entry.cut);
+    }
+
+    boolean isOwn(long vat, Handle handle) {
+        Export export = exports.find(handle.name);
+        return export != null && export.vat == vat;
     }
 
     /** Breaks a new entry if the last one was {@linkplain #keepStranded stranded or broken}. */
@@ -126,6 +140,8 @@ public final class Handles {
         }
         if (!abandonments.isEmpty() && exports.takeStranded(vat, entry.handle.name)) {
             entry.breakWith(Errors.stranded());
+            // The last entry's fence is gone, and a renewal must not overtake what it stood for.
+            abandonments.lostRelay().ifPresent(kernel -> entry.handle.fenceAt(Position.lost(kernel)));
         }
     }
 

@@ -55,7 +55,7 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
     /** Takes a stranded frame. Returns what of it is still to be done, since counts and seams must add up all the same. */
     @Nullable
     Frame strand(long position, Frame frame) {
-        if (frame instanceof Frame.Renew || frame instanceof Frame.Resolved) {
+        if (frame instanceof Frame.Resolved) {
             return frame;
         }
         links.strand(position);

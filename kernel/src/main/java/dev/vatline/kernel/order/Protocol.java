@@ -72,7 +72,8 @@ public final class Protocol {
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
-        retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
+        retirement =
+                new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(store, links, handles, clists, lateCharges, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);

@@ -55,8 +55,12 @@ public sealed interface Repair {
     /** Forgets a stranded position that nothing names. */
     record Forget(int home, long position) implements Repair {}
 
-    /** Strands the frames that wait for an abandoned kernel's. It comes after all weights, since those frames use them. */
-    record GiveUp(int kernel) implements Repair {}
+    /**
+     * Strands the frames that wait for an abandoned kernel's. It comes after all weights, since those frames use them.
+     *
+     * @param hasRelays whether a call that it relayed may be under way. Another of these then says when none is.
+     */
+    record GiveUp(int kernel, boolean hasRelays) implements Repair {}
 
     /**
      * Some repairs, to be made together and once.

@@ -31,11 +31,11 @@ public final class Repairing {
     public void abandon(int peer, boolean isRepaired) {
         if (peer != self && protocol.links.abandon(peer)) {
             protocol.retirement.notePassed(peer);
-            protocol.detours.abandon(peer);
             protocol.router.endStep();
         }
         if (isRepaired && !protocol.abandonments.isRepaired(peer)) {
-            giveUpOn(peer);
+            giveUpOn(peer, false);
+            protocol.router.endStep();
         }
         if (isRepaired) {
             protocol.abandonments.noteRepairedEverywhere(peer);
@@ -120,7 +120,7 @@ public final class Repairing {
                 protocol.exports.takeStranded(holder, name);
             }
             case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
-            case Repair.GiveUp(int kernel) -> giveUpOn(kernel);
+            case Repair.GiveUp(int kernel, boolean hasRelays) -> giveUpOn(kernel, hasRelays);
         }
     }
 
@@ -135,9 +135,12 @@ public final class Repairing {
         return !Names.isPromise(holder) && protocol.homes.isHere(holder) ? protocol.clists.edit(holder, name) : null;
     }
 
-    private void giveUpOn(int kernel) {
+    /** Frames that were relayed there are stranded only now, when every survivor knows of the loss and so keeps its entries. */
+    private void giveUpOn(int kernel, boolean hasRelays) {
         protocol.homes.forgetHints();
-        protocol.links.giveUpOn(kernel);
+        protocol.links.giveUpOn(kernel, hasRelays);
+        protocol.detours.giveUpOn(kernel);
+        protocol.retirement.notePassed(self);
     }
 
     /** Corrects a count. A name that has retired since the survey needs no correction. */

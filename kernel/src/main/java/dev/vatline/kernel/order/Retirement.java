@@ -10,6 +10,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Retirement {
     private static final int STEP_ENTRIES = 64;
     private static final int KEPT_ENTRIES = 512;
+    private static final int NO_QUEUE = -1;
 
     /** Added to a peer's number, for the queue of the entries whose own frames are stuck there. They must not hold up the others. */
     private static final int STUCK = Names.MAX_KERNELS;
@@ -34,12 +36,16 @@ public final class Retirement {
     /** The queue of the entries that a step had no room for. They wait for no frame, so none may hold them up. */
     private static final int PUT_OFF = 2 * Names.MAX_KERNELS;
 
+    /** The queue of the entries whose calls an abandoned kernel may have relayed. Only a {@link Survey} can tell that none is left. */
+    private static final int UNTIL_REPAIRED = PUT_OFF + 1;
+
     /** An entry to look at again when this kernel's frames to one peer have passed up to {@code sequence}. */
     private record Lingerer(long sequence, long holder, long name) {}
 
     private final int self;
     private final Agenda agenda;
     private final Links links;
+    private final Abandonments abandonments;
     private final Homes homes;
     private final Handles handles;
     private final CLists clists;
@@ -54,6 +60,7 @@ public final class Retirement {
             Store store,
             Agenda agenda,
             Links links,
+            Abandonments abandonments,
             Homes homes,
             Handles handles,
             CLists clists,
@@ -63,6 +70,7 @@ public final class Retirement {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
+        this.abandonments = abandonments;
         this.homes = homes;
         kept = store.table(Space.KEPT_ENTRIES, (always, out) -> out.flag(always), Decoder::flag);
         this.handles = handles;
@@ -156,14 +164,18 @@ public final class Retirement {
 
     /** Notes that more of this kernel's frames may have passed at a peer. */
     public void notePassed(int peer) {
-        if (isDue(peer) || isDue(STUCK + peer) || (peer == self && isDue(PUT_OFF))) {
+        if (dueQueue(peer) != NO_QUEUE) {
             agenda.add(Agenda.Kind.LINGERING, peer);
         }
     }
 
     /** Does one step of an agenda's task. */
     public void review(int peer) {
-        int queue = peer == self && isDue(PUT_OFF) ? PUT_OFF : isDue(peer) ? peer : STUCK + peer;
+        int queue = dueQueue(peer);
+        if (queue == NO_QUEUE) {
+            return;
+        }
+
         long mentions = 0;
         for (int i = 0; i < STEP_ENTRIES && mentions < Drops.STEP_MENTIONS && isDue(queue); i++) {
             Span span = Objects.requireNonNull(spans.edit(queue, 0));
@@ -216,11 +228,20 @@ public final class Retirement {
                 return;
             }
             if (mayLinger) {
+                // A vat's own object remembers a loss without the entry.
+                if (mayBeRelayed(holder, handle.name) && !handles.isOwn(holder, handle)) {
+                    awaitRepair(holder, entry);
+                    return;
+                }
                 handles.keepStranded(holder, entry);
             }
         } else if (mayLinger && entry.isShared && entry.outcome instanceof Outcome.Reference(long object)) {
             if (waitsFor(handle.home, handle.name, entry.lastFrame, holder, entry)
                     || waitsFor(entry.lastDirectKernel(object), object, entry.lastDirectSequence(), holder, entry)) {
+                return;
+            }
+            if ((entry.lastDirectSequence() > 0 || entry.origin != Homes.NOWHERE) && mayBeRelayed(holder, object)) {
+                awaitRepair(holder, entry);
                 return;
             }
         } else if (mayLinger && entry.isPinned && entry.isShared && entry.calls > 0) {
@@ -250,15 +271,50 @@ public final class Retirement {
         return true;
     }
 
+    /** Whether a call that the holder must follow may be on its way from an abandoned kernel. A host's calls need no order. */
+    private boolean mayBeRelayed(long holder, long object) {
+        if (abandonments.isEmpty()
+                || Names.kind(object) != Names.Kind.OBJECT
+                || Names.isSystemVat(holder)
+                || abandonments.lostRelay().isEmpty()) {
+            return false;
+        }
+
+        Entry entry = Objects.requireNonNull(clists.edit(holder, object));
+        // If the holder has moved, word of a stranded frame went to the kernel that it left.
+        return handles.followsLoss(entry) || (entry.origin != Homes.NOWHERE && entry.handle.fence().length > 0);
+    }
+
+    private void awaitRepair(long holder, Entry entry) {
+        if (!entry.isLingering) {
+            entry.isLingering = true;
+            Span span = spans.editOrAdd(UNTIL_REPAIRED, 0, Span::new);
+            lingerers.push(UNTIL_REPAIRED, span, new Lingerer(0, holder, entry.handle.name));
+        }
+    }
+
     /** Whether the holder has moved here from another kernel, and what it sent from there may not have passed. */
     private boolean hasUnpassedFramesElsewhere(long holder, Entry entry) {
         return homes.hasMoved(holder) && entry.origin != Homes.NOWHERE && !homes.isSettled(holder);
+    }
+
+    private int dueQueue(int peer) {
+        if (peer == self && isDue(PUT_OFF)) {
+            return PUT_OFF;
+        }
+        if (peer == self && !abandonments.isEmpty() && isDue(UNTIL_REPAIRED)) {
+            return UNTIL_REPAIRED;
+        }
+        return isDue(peer) ? peer : isDue(STUCK + peer) ? STUCK + peer : NO_QUEUE;
     }
 
     private boolean isDue(int queue) {
         Span span = spans.peek(queue, 0);
         if (span == null || queue == PUT_OFF) {
             return span != null;
+        }
+        if (queue == UNTIL_REPAIRED) {
+            return abandonments.lostRelay().isEmpty();
         }
         return lingerers.get(queue, span.head()).sequence
                 <= (queue < STUCK ? links.reported(queue) : links.passed(queue - STUCK));

@@ -12,9 +12,11 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Abandonments.Stage;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.LinkSurvey;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +115,9 @@ public final class Survey extends Tally {
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
 
+    /** The handles of objects that have been let go. Their fences matter only while a relayed call may be left. */
+    private final List<Handle> lingering = new ArrayList<>();
+
     /** By name: the frames under way that add to its count or need it alive, and how much they add. */
     private final Map<Long, List<Envelope>> awaited = new HashMap<>();
 
@@ -121,6 +126,9 @@ public final class Survey extends Tally {
 
     /** Whether a call waits that a lost session may have made. Nothing tells it from one whose result a lost vat kept. */
     private boolean hasLostCalls;
+
+    /** Whether a frame that an abandoned kernel relayed has yet to reach its object. Its sender cannot tell. */
+    private boolean hasLateRelays;
 
     public Survey(Set<Integer> abandoned) {
         this.abandoned = abandoned;
@@ -196,18 +204,21 @@ public final class Survey extends Tally {
         undecidedCalls.keySet().removeAll(verdicts);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(excessWeights(), links, paths, this::add);
-        boolean mustWait = weigh();
+        boolean mustWait = weigh() || hasLateRelays;
         mustWait |= paths.finish(links.seams(), this::add);
         loose.forEach(this::announce);
         for (int id : lastBatches.keySet()) {
-            links.abandonedBy(id).forEach((gone, hasGivenUp) -> {
-                if (!hasGivenUp) {
-                    add(id, new Repair.GiveUp(gone));
+            links.abandonedBy(id).forEach((gone, stage) -> {
+                if (stage == Stage.WAITING || (stage == Stage.RELAYS_LEFT && !hasLateRelays)) {
+                    add(id, new Repair.GiveUp(gone, hasLateRelays));
                 }
             });
         }
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
+        if (!isLast) {
+            lingering.forEach(handle -> follow(handle.home, handle.followed()));
+        }
         counts.forEach(this::credit);
         withdrawRedirects();
         List<Repair.Unpin> keptEntries = new ArrayList<>();
@@ -225,7 +236,7 @@ public final class Survey extends Tally {
         }
         long stranded = 0;
         for (Grip grip : grips) {
-            stranded += review(grip, renews) ? 1 : 0;
+            stranded += review(grip, renews && !hasLateRelays) ? 1 : 0;
         }
         // A vat that moves meanwhile misses its renewal, which only another survey can show.
         boolean hasRenewed =
@@ -333,8 +344,14 @@ public final class Survey extends Tally {
     void count(Handle handle) {
         super.count(handle);
         // Nothing is sent again through the handle of a promise that has been given up.
-        if (handle.weight > 0 || !Names.isPromise(handle.name)) {
+        if (handle.weight > 0 || Names.kind(handle.name) == Names.Kind.RESOLVER) {
             follow(handle);
+        } else if (!Names.isPromise(handle.name)) {
+            lingering.add(handle);
+            // A new copy would turn it away from an abandoned home.
+            if (!abandoned.contains(handle.home)) {
+                hinted(handle.name, handle.home);
+            }
         }
     }
 
@@ -362,6 +379,8 @@ public final class Survey extends Tally {
         follow(kernel, envelope.after());
         Frame frame = MoveFrame.inside(envelope.frame());
         paths.frame(kernel, frame, false);
+        hasLateRelays |= abandoned.contains(Position.sender(envelope.position()))
+                && (envelope.frame() instanceof MoveFrame.Detour || frame instanceof MoveFrame.Relayed);
         switch (frame) {
             case Call call -> {
                 awaitBeforeRelease(call.target(), envelope);
@@ -476,7 +495,7 @@ public final class Survey extends Tally {
             Integer home = homes.get(name);
             if (home == null) {
                 mustWait |= excess != 0 && paths.willHavePlace(name);
-            } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(false))) {
+            } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(Stage.WAITING))) {
                 long[] after = lastOf(awaited.getOrDefault(name, List.of()));
                 add(home, new Repair.Weight(name, added + Math.max(excess, 0), Math.min(excess, 0) - added, after));
             }
@@ -564,7 +583,8 @@ public final class Survey extends Tally {
             add(grip.kernel, new Repair.Renew(grip.holder, handle.name));
             return false;
         }
-        if (!grip.isStranded) {
+        // One that broke while a relayed call was left could not shed its fence then.
+        if (!grip.isStranded || (stranded.isPresent() && !hasLateRelays)) {
             add(grip.kernel, new Repair.Strand(grip.holder, handle.name, stranded.getAsLong()));
         }
         return true;

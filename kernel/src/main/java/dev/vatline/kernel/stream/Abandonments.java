@@ -5,6 +5,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.HashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -16,12 +17,20 @@ import java.util.stream.IntStream;
  * fence, or the next call would run in the place of one that was rejected.
  */
 public final class Abandonments {
+    /** How far the repairs for one abandoned kernel have got. The order is that of the stored numbers. */
+    public enum Stage {
+        /** Frames still wait for its lost ones. */
+        WAITING,
+        /** They are stranded instead, and nothing that it relayed is under way. */
+        GIVEN_UP,
+        /** They are stranded instead, but a call that it relayed may yet reach its object. */
+        RELAYS_LEFT
+    }
+
     /** A peer's frames from {@code first} on are not reported as passed until it has had this kernel's {@code notice}. */
     private record Unreported(long first, long notice) {}
 
-    /** Whether each one's lost frames have been counted for, so that frames need no longer wait for them. */
-    private final Table<Boolean> kernels;
-
+    private final Table<Stage> kernels;
     private final Table<Boolean> stranded;
     private final Table<Unreported> unreported;
 
@@ -29,7 +38,7 @@ public final class Abandonments {
     private final Set<Integer> repairedEverywhere = new HashSet<>();
 
     public Abandonments(Store store) {
-        kernels = store.table(Space.ABANDONED, (isRepaired, out) -> out.flag(isRepaired), Decoder::flag);
+        kernels = store.table(Space.ABANDONED, (stage, out) -> out.choice(stage), in -> in.choice(Stage.values()));
         stranded = store.table(Space.STRANDED, (always, out) -> out.flag(always), Decoder::flag);
         unreported = store.table(
                 Space.UNREPORTED,
@@ -93,11 +102,17 @@ public final class Abandonments {
     }
 
     public boolean isRepaired(int kernel) {
-        return Boolean.TRUE.equals(kernels.peek(kernel, 0));
+        Stage stage = kernels.peek(kernel, 0);
+        return stage != null && stage != Stage.WAITING;
     }
 
-    void put(int kernel, boolean isRepaired) {
-        kernels.put(kernel, 0, isRepaired);
+    /** An abandoned kernel that may have relayed a call which is still under way. A stranded position may stand for that call. */
+    public OptionalInt lostRelay() {
+        return kernels().filter(kernel -> kernels.peek(kernel, 0) != Stage.GIVEN_UP).findFirst();
+    }
+
+    void put(int kernel, Stage stage) {
+        kernels.put(kernel, 0, stage);
     }
 
     /** Notes that frame {@code notice} tells a stranded frame's sender. */

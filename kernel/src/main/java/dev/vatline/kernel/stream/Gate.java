@@ -252,8 +252,8 @@ public final class Gate {
     }
 
     /** Strands the frames that wait for what an abandoned kernel never delivered, now and from now on. */
-    void giveUpOn(int kernel) {
-        abandonments.put(kernel, true);
+    void giveUpOn(int kernel, boolean hasRelays) {
+        abandonments.put(kernel, hasRelays ? Abandonments.Stage.RELAYS_LEFT : Abandonments.Stage.GIVEN_UP);
         awaitedPositions(kernel).filter(this::isLost).forEach(position -> schedule(Agenda.Kind.POSITION, position));
     }
 
@@ -376,13 +376,19 @@ public final class Gate {
             park(envelope, link, envelope.position(), FOR_HOST);
             return false;
         }
-        if (!abandonments.isEmpty() && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded)) {
+        if (!abandonments.isEmpty() && mustStrand(envelope)) {
             envelope.strand();
         }
         if (obstacles.peek(envelope.position(), FOR_POSITION) != null) {
             schedule(Agenda.Kind.POSITION, envelope.position());
         }
         return true;
+    }
+
+    /** A renewal ends a line of stranded frames, unless the calls behind it could overtake one that a lost kernel relayed. */
+    private boolean mustStrand(Envelope envelope) {
+        boolean renews = MoveFrame.inside(envelope.frame()) instanceof Frame.Renew && abandonments.lostRelay().isEmpty();
+        return !renews && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded);
     }
 
     private boolean waitsForHost(Envelope envelope) {

@@ -18,8 +18,8 @@ public final class LinkSurvey {
     /** What a seam has had. */
     public record SeamState(int kernel, boolean isClosed, boolean hasSpliced) {}
 
-    /** For each kernel, the abandoned ones, and whether it has given up on their lost frames. */
-    private final Map<Integer, Map<Integer, Boolean>> abandoned = new TreeMap<>();
+    /** For each kernel, the abandoned ones, and how far it has got with each. */
+    private final Map<Integer, Map<Integer, Abandonments.Stage>> abandoned = new TreeMap<>();
 
     /** The highest sequence number that has come, by receiver and sender. */
     private final Map<Key, Long> highest = new HashMap<>();
@@ -33,8 +33,8 @@ public final class LinkSurvey {
     private final Map<Integer, Set<Key>> stranded = new TreeMap<>();
 
     public void read(int kernel, Rows rows) {
-        Map<Integer, Boolean> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
-        Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.flag()));
+        Map<Integer, Abandonments.Stage> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
+        Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.choice(Abandonments.Stage.values())));
         Set<Key> positions = stranded.computeIfAbsent(kernel, _ -> new TreeSet<>());
         Space.STRANDED.forEach(rows, (key, _) -> positions.add(key));
         Space.ARRIVALS.forEach(
@@ -55,8 +55,8 @@ public final class LinkSurvey {
         });
     }
 
-    /** The kernels that one has abandoned, and whether it has given up on each one's lost frames. */
-    public Map<Integer, Boolean> abandonedBy(int kernel) {
+    /** The kernels that one has abandoned, and how far it has got with each. */
+    public Map<Integer, Abandonments.Stage> abandonedBy(int kernel) {
         return abandoned.getOrDefault(kernel, Map.of());
     }
 

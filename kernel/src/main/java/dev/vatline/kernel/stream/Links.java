@@ -166,7 +166,7 @@ public final class Links {
         arrivedChunks.removeAfter(peer, 0);
         abandonments.releaseReport(peer, Long.MAX_VALUE);
         agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
-        abandonments.put(peer, false);
+        abandonments.put(peer, Abandonments.Stage.WAITING);
         return true;
     }
 
@@ -189,9 +189,9 @@ public final class Links {
     }
 
     /** Lets the frames that wait for an abandoned kernel's lost ones leave the gate, stranded. */
-    public void giveUpOn(int peer) {
+    public void giveUpOn(int peer, boolean hasRelays) {
         if (abandonments.has(peer)) {
-            gate.giveUpOn(peer);
+            gate.giveUpOn(peer, hasRelays);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.vatline.simulator.abandon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -10,7 +11,6 @@ import dev.vatline.simulator.abandon.Site.Book;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call takes a detour through the south, which passes it on just as it is abandoned. */
 class LateRelayTest {
@@ -18,7 +18,6 @@ class LateRelayTest {
     private final World world = site.world;
 
     @Test
-    @ExpectedToFail("an entry retires as soon as the kernel that its calls went to is abandoned")
     void aCallerThatLetsGoAndGetsTheObjectAgainDoesNotOvertakeIt() {
         Book made = site.book("book", 3);
         Book shelf = site.book("shelf", 1);
@@ -47,12 +46,16 @@ class LateRelayTest {
         world.isolate("east");
         world.run(Duration.ofSeconds(5));
         Book again = caller.await(sameShelf.kept());
-        var _ = again.write("second");
+        Promise<?> second = again.write("second");
         world.run(Duration.ofSeconds(1));
         world.heal();
         world.run(Duration.ofSeconds(10));
         site.repair();
 
-        assertThat(caller.await(again.write("third"))).endsWith("second", "third");
+        assertThat(site.failureOf(second)).isEqualTo("Stranded");
+
+        caller.release(again);
+        world.settle();
+        assertThat(caller.await(caller.await(sameShelf.kept()).write("third"))).containsExactly("the caller finds it in the south", "and goes straight there", "the shelf finds it in the east", "first", "third");
     }
 }
