@@ -71,7 +71,10 @@ class AbandonedRelaysTest {
     @Test
     void aVatThatRenewsItsOwnObjectDoesNotOvertakeACallThatItMustFollow() {
         keepAfterUse(false);
-        script.on("pass", play -> play.tell(play.argument(0), "hello", play.delivery.state().references()));
+        script.on(
+                "pass",
+                play -> play.tell(
+                        play.argument(0), "hello", play.delivery.state().references()));
         script.on("again", play -> {
             play.act(new Act.Renew(play.self()));
             play.tell(play.self(), "m " + play.number());
@@ -250,17 +253,14 @@ class AbandonedRelaysTest {
     }
 
     private boolean repairOnce(boolean renews) {
-            Survey.Findings findings = survey(renews);
-            findings.repairs().forEach((id, repairs) -> {
-                long last = findings.lastBatches().get(id);
-                script.rig
-                        .machines
-                        .get(id)
-                        .use(kernel -> kernel.repair(new Repair.Batch(last, last + 1, repairs, false)));
-            });
-            survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(LOST, findings.isLast())));
-            pause();
-return findings.isLast();
+        Survey.Findings findings = survey(renews);
+        findings.repairs().forEach((id, repairs) -> {
+            long last = findings.lastBatches().get(id);
+            script.rig.machines.get(id).use(kernel -> kernel.repair(new Repair.Batch(last, last + 1, repairs, false)));
+        });
+        survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(LOST, findings.isLast())));
+        pause();
+        return findings.isLast();
     }
 
     private Survey.Findings survey(boolean renews) {

@@ -108,7 +108,9 @@ public final class Abandonments {
 
     /** An abandoned kernel that may have relayed a call which is still under way. A stranded position may stand for that call. */
     public OptionalInt lostRelay() {
-        return kernels().filter(kernel -> kernels.peek(kernel, 0) != Stage.GIVEN_UP).findFirst();
+        return kernels()
+                .filter(kernel -> kernels.peek(kernel, 0) != Stage.GIVEN_UP)
+                .findFirst();
     }
 
     void put(int kernel, Stage stage) {

@@ -387,7 +387,8 @@ public final class Gate {
 
     /** A renewal ends a line of stranded frames, unless the calls behind it could overtake one that a lost kernel relayed. */
     private boolean mustStrand(Envelope envelope) {
-        boolean renews = MoveFrame.inside(envelope.frame()) instanceof Frame.Renew && abandonments.lostRelay().isEmpty();
+        boolean renews = MoveFrame.inside(envelope.frame()) instanceof Frame.Renew
+                && abandonments.lostRelay().isEmpty();
         return !renews && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded);
     }
 

@@ -56,6 +56,12 @@ class LateRelayTest {
 
         caller.release(again);
         world.settle();
-        assertThat(caller.await(caller.await(sameShelf.kept()).write("third"))).containsExactly("the caller finds it in the south", "and goes straight there", "the shelf finds it in the east", "first", "third");
+        assertThat(caller.await(caller.await(sameShelf.kept()).write("third")))
+                .containsExactly(
+                        "the caller finds it in the south",
+                        "and goes straight there",
+                        "the shelf finds it in the east",
+                        "first",
+                        "third");
     }
 }
