@@ -4,15 +4,17 @@
 
 ## The default
 
-These were weighed by reasoning, and only the last was built.
+These were weighed by reasoning, and only the last two were built.
 
 | A vat may have | What is wrong with it |
 |---|---|
 | Half of the disk | No protection once others use the other half. It stops a vat that compresses well on a disk that is nearly empty. |
 | As much as is free | When something else fills the disk, every vat's steps are parked, where a new leader would have cost a second. |
 | Any size while half of the disk is free, and then the free space or a tenth of the disk | Many small vats can still fill a disk together. A large vat that compresses well is stopped early, once its disk is half full. |
+| The same, but only once the files of one of the node's replicas are past that size (chosen) | Many small vats can still fill a disk together. |
 
 Free space is the measure because a full compaction writes a kernel's rows again before it deletes the old ones.
+The files are measured for each check-in, which a quick writer could outrun. So all the space that has gone since then counts as the largest replica's.
 
 ## Where the operator's number lives
 
@@ -25,6 +27,8 @@ from which each turn subtracts what it writes. The counters and the disk are rea
 
 Objects and steps are counted when their batch is sealed, so a vat can pass its quota by one batch. New references do not draw on the allowance either: on real nodes, a vat of small objects reached 96 KiB under a quota of 64 KiB.
 Large tables are estimated from one row in 16, and keys are not counted.
+The estimate is poor when rows differ much in size: on real nodes, a vat with 200 tiny rows saved 32 of 500 kB under a quota of 1 MiB, until one fell in the sample and counted as 8 MB.
+That is a known issue. Counting large rows exactly needs another stored counter, and a read before every write to a table that has ever had one.
 
 ## What a full vat does
 

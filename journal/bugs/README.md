@@ -77,6 +77,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A missing part of a result said that its call had not run](missing-part-said-not-run.md)
 - [A move between kernels whose times differ upset timers](move-between-different-times.md)
 - [A move does not settle behind another vat's call that was relayed to a silent kernel](move-settles-behind-a-relayed-frame.md)
+- [A move failed if its target began to retire](move-into-a-retiring-kernel.md)
 - [A move onto wrong folders ended if one of its old nodes was down](move-with-no-way-back-was-settled.md)
 - [A move of two replicas had no way back from another region](two-replicas-had-no-way-back.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](move-parks-a-first-release-set.md)

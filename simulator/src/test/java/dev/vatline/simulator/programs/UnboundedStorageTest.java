@@ -30,6 +30,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a vat nor the versions of its program can fill a disk. */
 class UnboundedStorageTest {
@@ -156,6 +157,17 @@ class UnboundedStorageTest {
         world.settle();
         client.await(attic.keep(4, piece(4)));
         assertThat(client.await(attic.count())).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("past 64 rows, one row in 16 is weighed, and stands for 16")
+    void aLargeRowAmongSmallOnesCountsOnce() {
+        Attic attic = atticForFourPieces();
+        IntStream.range(100, 300).forEach(shelf -> attic.leave(shelf, new byte[1]));
+
+        IntStream.range(0, 10).forEach(shelf -> client.release(attic.keep(shelf, piece(shelf))));
+
+        assertThat(client.await(attic.count())).isBetween(4, 6);
     }
 
     @Test
