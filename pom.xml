@@ -49,6 +49,11 @@
       -XX:MaxInlineLevel=4 -XX:FreqInlineSize=80 -XX:InlineSmallCode=800
       -XX:LoopOptsCount=5 -XX:-UseLoopPredicate -XX:LoopUnrollLimit=0
     </test.compiler>
+    <!-- A test that hangs fails. It has a thread of its own, since a loop or a join() ignores an interrupt. -->
+    <test.timeouts>
+      junit.jupiter.execution.timeout.default = 20m
+      junit.jupiter.execution.timeout.thread.mode.default = separate_thread
+    </test.timeouts>
   </properties>
 
   <dependencyManagement>
@@ -335,6 +340,7 @@
                 junit.jupiter.execution.parallel.enabled = true
                 junit.jupiter.execution.parallel.mode.classes.default = concurrent
                 junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+                ${test.timeouts}
               </configurationParameters>
             </properties>
           </configuration>

@@ -147,6 +147,9 @@
           <forkCount>${it.forks}</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC ${it.compiler}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <properties>
+            <configurationParameters>${test.timeouts}</configurationParameters>
+          </properties>
           <environmentVariables>
             <VATLINE_STATE>${project.build.directory}/state</VATLINE_STATE>
             <VATLINE_JAVA_OPTIONS>${it.compiler}</VATLINE_JAVA_OPTIONS>

@@ -637,3 +637,5 @@ The random runs with a quota now start their tenants once every node has it. Abo
 `RecentRowsTest` is looser. Recent rows now share one array, where two can collide, so it demands that over 95% of 10,000 small rows stay cached, and no longer all. Its check of their values is unchanged.
 
 `LateRelayTest` demanded that the second call run, after the first or without it. But nobody can tell its caller that the first has run. It now demands that the second is stranded, and that all others run once and in order.
+
+`WebPortIT.aNodeThatIsToldToStop*` waits for its call's own effect, and [no longer for a count of promises](bugs/a-test-that-never-ended.md). Its demands are the same.

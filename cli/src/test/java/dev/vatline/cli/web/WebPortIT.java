@@ -133,10 +133,11 @@ class WebPortIT {
             int player = socket.lookup("play-1");
             var pulled = socket.call(player, "held", "");
             assertThat(socket.call(player, "sum", "1,2").join()).isEqualTo(3);
-            int kernel = client.await(client.list("play-2", "", 1)).getFirst().kernel();
-            long places = cluster.health().lead(kernel).report().census().places();
-            var waiting = post(node(0), null, "{\"vat\": \"play-2\", \"method\": \"held\"}");
-            while (cluster.health().lead(kernel).report().census().places() <= places) {
+            Playground far = client.lookup("play-2", Playground.class);
+            int items = client.await(far.items()).size();
+            String chain = "{'vat': 'play-2', 'method': 'count', 'arguments': [0], 'then': [{'method': 'held'}]}";
+            var waiting = post(node(0), null, chain.replace('\'', '"'));
+            while (client.await(far.items()).size() == items) {
                 assertThat(waiting).isNotDone();
             }
 
@@ -144,7 +145,7 @@ class WebPortIT {
             while (cluster.leaderOf(0).equals(node(0))) {
                 assertThat(waiting).isNotDone();
             }
-            client.lookup("play-2", Playground.class).settle("at last");
+            far.settle("at last");
             assertThat(waiting.join()).isEqualTo("200 {\"result\":\"at last\"}");
             client.lookup("play-1", Playground.class).settle(7);
             assertThat(pulled.join()).isEqualTo(7);
