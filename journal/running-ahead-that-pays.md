@@ -53,7 +53,7 @@ Both followers were briefed on every batch, which made both sync at once. Now a 
 Packets between replicas fell from 172,000 to 144,000 in that load, against 115,000 with it off, and no time changed.
 
 2,900 new random runs under `spread` had no wrong answer. Two ended in a wait. One was a bug in permits, since fixed. In the other (`--abandon`, seed 8610110 at 5dc86ce4), two replicas of a moving kernel
-restarted within three seconds and waited for a lost node, as they must. The simulated operator overrides such a wait only after its `abandon`, which was refused. That is not mended.
+restarted within three seconds and waited for a lost node, as they must. That was [a gap in the simulated operator](bugs/random-runs-that-lost-their-own-tools.md).
 
 | Not built | Why |
 |---|---|

@@ -19,13 +19,5 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | JavaScript | If only a field of a result was awaited and then given up, the result is kept until it settles, and its failure is not listed. |
 | `chaos --spread` | It restarts a node 6 s after a region froze, which is within the [17 s that need an operator](../docs/recovery.md#when-a-replica-waits), and then reports no recovery. That was seen in three runs of three on four cores, one of the third release. |
-| `sim --abandon --spread` | One run in 140 ended with no leader of the map. A full disk had moved one of its replicas to a node that the run then lost, and a second restarted within seconds. That [needs an operator](../docs/recovery.md#when-a-replica-waits), but the run assumes that its lost nodes never keep the map. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. |
-
-## Random runs that fail
-
-| `sim --spread --abandon --seed` | What |
-|---|---|
-| 7400145, at e9af8dd0 | The oracle reports a wrong result, since it has two names for an object that a client made. A later call on that result reached that very object, so the result was right. Why the names were never joined is not traced: the client's kernel may have been lost first. |
-| 7400140, at e9af8dd0 | "The map never agreed". It is not traced. Seed 8610110 ended so at 5dc86ce4, where a kernel waited for an override that the simulated operator gives only after `abandon`. |

@@ -254,7 +254,9 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The oracle excused calls that no cut or loss had touched](oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](oracle-missed-what-a-step-carries.md)
 - [The random runs reported a lost result that was not lost](random-runs-trusted-a-deposed-leader.md)
+- [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [The result of a step that had run could say `NOT_RUN`](a-step-that-ran-said-not-run.md)
+- [A test of the web port never ended](a-test-that-never-ended.md)
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](keyed-retry-said-not-run.md)
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](retried-post-listed-a-missing-vat.md)
 - [The search for views failed turns that had none, and missed some](search-for-views.md)

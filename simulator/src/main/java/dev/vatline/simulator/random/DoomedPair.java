@@ -105,7 +105,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         return isDoomed(host.name());
     }
 
-    private boolean isDoomed(String node) {
+    boolean isDoomed(String node) {
         return node.equals("west-" + rank) || node.equals("south-" + rank);
     }
 

@@ -4,6 +4,7 @@ import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
@@ -21,7 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +163,7 @@ final class LostNodes {
             world.startNode(name, SURVIVOR);
             Amendment add = new Amendment.Add(
                     name, SURVIVOR, Zones.inTurn(world.nodes().size(), setting.zones()), Host.addressOf(name));
-            insist(() -> world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add))));
+            insist(_ -> world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add))));
         }
         if (dice.nextBoolean()) {
             world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
@@ -190,15 +191,16 @@ final class LostNodes {
         loss.strike();
         endRepairedSpan(world.now().toEpochMilli());
         firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());
-        insist(() -> tools.abandon(loss::abandonment));
+        insist(attempt -> {
+            overrideLongWaits(loss, attempt);
+            return tools.abandon(loss::abandonment);
+        });
         heal(loss);
         for (int attempt = 0;
                 setting.replicas() > 1
                         && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING);
                 attempt++) {
-            if (setting.losesPairs() && attempt == MOST_ATTEMPTS / 2) {
-                overrideWaitsForLostNodes();
-            }
+            overrideLongWaits(loss, attempt);
             pause(
                     attempt,
                     "the lost nodes were never removed: "
@@ -207,17 +209,23 @@ final class LostNodes {
     }
 
     /**
-     * A {@link DoomedPair} restarts the third node of its rank. A kernel that has come to share that node with only one of the
-     * pair then waits for an operator, as after any restart within seconds of a loss.
+     * A {@link DoomedPair} restarts other nodes as it is lost. A kernel, or the map, that has come to have one replica on
+     * the pair and one on such a node then waits for an operator, as after any restart within seconds of a loss.
      */
-    private void overrideWaitsForLostNodes() {
+    private void overrideLongWaits(Loss loss, int attempt) {
+        if (attempt != MOST_ATTEMPTS / 2 || !(loss instanceof DoomedPair pair)) {
+            return;
+        }
         AdminClient operator = world.operator(SURVIVOR);
         if (world.await(operator.ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
+            List<Integer> doomed = pair.abandonment(new Health(reports)).kernels();
             reports.nodes().stream()
                     .flatMap(node -> node.replicas().stream())
                     .filter(replica -> replica.awaited().stream()
-                            .anyMatch(node -> world.map().node(node).standing() == Standing.DRAINING))
+                            .anyMatch(
+                                    node -> pair.isDoomed(world.map().node(node).name())))
                     .map(ReplicaReport::group)
+                    .filter(group -> !doomed.contains(group))
                     .distinct()
                     .forEach(group -> world.await(operator.ask(new AdminRequest.OverrideGate(group))));
         }
@@ -257,9 +265,9 @@ final class LostNodes {
         world.run(Duration.ofMillis(500));
     }
 
-    private void insist(Supplier<AdminReply> request) {
+    private void insist(IntFunction<AdminReply> request) {
         for (int attempt = 0; ; attempt++) {
-            AdminReply reply = request.get();
+            AdminReply reply = request.apply(attempt);
             if (reply instanceof AdminReply.Done) {
                 return;
             }

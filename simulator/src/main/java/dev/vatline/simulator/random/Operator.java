@@ -117,7 +117,7 @@ final class Operator {
         }
         if (has(Chore.MOVE_VATS) && setting.seed() % 2 == 1) {
             retiring = new RetiringOperator(world, admin(), setting.seed());
-            retiring.start(setting.temperament().spanMillis(), has(Chore.ABANDON));
+            retiring.start(setting.temperament().spanMillis(), has(Chore.ABANDON), setting.losesPairs());
         }
         SimulatedNode dead = returning;
         if (dead != null) {

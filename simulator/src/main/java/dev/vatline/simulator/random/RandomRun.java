@@ -175,6 +175,7 @@ public final class RandomRun {
     private void loseNodes(World world, Operator operator, String mayHaveEnded) {
         loss = new LostNodes(world, setting, recorder);
         loss.play();
+        survivors.add(Outsider.REGISTRAR);
         Map<String, Set<Integer>> kernelsByVat = new HashMap<>();
         homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
         operator.finishMoves(homes, kernelsByVat);

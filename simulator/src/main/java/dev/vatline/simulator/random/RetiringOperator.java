@@ -36,14 +36,18 @@ final class RetiringOperator {
      * The requests are spread over about the span.
      *
      * @param losesRegions whether any region but the east may be lost, so that the east's clients must stay there
+     * @param losesPairs whether any kernel but the first may be lost, so that the {@link Outsider#REGISTRAR} must stay there
      */
-    void start(long spanMillis, boolean losesRegions) {
+    void start(long spanMillis, boolean losesRegions, boolean losesPairs) {
         List<Seat> staying = new ArrayList<>(world.map().liveKernels());
         long atMillis = 0;
         for (int count = dice.nextInt(1, MOST_KERNELS + 1); count > 0 && staying.size() > 1; count--) {
             Seat seat = staying.remove(dice.nextInt(staying.size()));
             String region = staying.get(dice.nextInt(staying.size())).region();
             atMillis += dice.nextLong(spanMillis / 2 + 1);
+            if (losesPairs && seat.kernel() == 0) {
+                continue;
+            }
             List<Integer> kernel = List.of(seat.kernel());
             askAt(atMillis, new Amendment.Retire(kernel, losesRegions && !region.equals("east") ? "" : region));
             if (dice.nextInt(3) == 0) {
