@@ -29,7 +29,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -173,34 +173,40 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public Cursor scan(byte[] from, byte[] to, boolean descending) {
-        Slice lower = new Slice(from);
-        Slice upper = new Slice(to);
-        ReadOptions reading = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
-        return new RocksCursor(reading, List.of(lower, upper), descending);
+        return new RocksCursor(folder, database, new ReadOptions(), from, to, descending);
     }
 
     @Override
     public Cursor scanAll(byte[] from) {
-        Slice lower = new Slice(from);
-        return new RocksCursor(
-                new ReadOptions().setFillCache(false).setIterateLowerBound(lower), List.of(lower), false);
+        return new RocksCursor(folder, database, new ReadOptions().setFillCache(false), from, RowPieces.FIRST_KEY, false);
     }
 
     @Override
     public void write(List<? extends Change> changes) {
-        try (IngestExternalFileOptions ingesting = new IngestExternalFileOptions().setMoveFiles(true)) {
-            List<List<? extends Change>> runs = cutIntoFiles(changes);
+        for (Change change : changes) {
+            garbage.count(space(change), change);
+            if (change.value() != null) {
+                fewKeys.add(space(change), change.key());
+            }
+        }
+        try {
+            RowPieces.Cut cut = new RowPieces(database).cut(changes);
+            List<List<? extends Change>> runs = cutIntoFiles(cut.rowsAndSizes());
+            int runsOfRows = runs.size();
+            if (!cut.laterPieces().isEmpty()) {
+                runs.add(cut.laterPieces());
+            }
             List<String> files = Drafts.fresh(folder, runs.size()).stream()
                     .map(name -> folder.path().resolve(name).toString())
                     .toList();
             for (int number = 0; number < runs.size(); number++) {
                 writeTable(files.get(number), runs.get(number));
                 // Resident pages are not read again while the replica runs.
-                if (space(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) {
+                if (number == runsOfRows || space(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) {
                     warm(Path.of(files.get(number)));
                 }
             }
-            database.ingestExternalFile(files, ingesting);
+            ingest(files);
             readAhead.forget();
             changes.stream()
                     .filter(change -> change.value() == null)
@@ -214,7 +220,9 @@ final class RocksCheckpoint implements Checkpoint {
     @Override
     public void tidy() {
         try {
+            // A compaction would keep the rows that an open cursor can see.
             if (compaction.isDone()
+                    && database.getLongProperty("rocksdb.num-snapshots") == 0
                     && garbage.takeIfMuch(
                             database.getLongProperty("rocksdb.estimate-num-keys"),
                             database.getLongProperty("rocksdb.live-sst-files-size"))) {
@@ -232,6 +240,16 @@ final class RocksCheckpoint implements Checkpoint {
         database.cancelAllBackgroundWork(true);
         compaction.join();
         database.close();
+    }
+
+    /** Only while there is a snapshot does RocksDB number every new table, so that later snapshots see all of them or none. */
+    private void ingest(List<String> files) throws RocksDBException {
+        Snapshot before = database.getSnapshot();
+        try (IngestExternalFileOptions ingesting = new IngestExternalFileOptions().setMoveFiles(true)) {
+            database.ingestExternalFile(files, ingesting);
+        } finally {
+            database.releaseSnapshot(before);
+        }
     }
 
     private void compact() {
@@ -318,13 +336,10 @@ final class RocksCheckpoint implements Checkpoint {
                 SstFileWriter table = new SstFileWriter(environment, options)) {
             table.open(file);
             for (Change change : changes) {
-                garbage.count(space(change), change);
                 byte[] value = change.value();
                 if (value == null) {
                     table.delete(change.key());
-
                 } else {
-                    fewKeys.add(space(change), change.key());
                     table.put(change.key(), value);
                 }
             }
@@ -363,9 +378,18 @@ final class RocksCheckpoint implements Checkpoint {
         @Override
         public byte @Nullable [] get(byte[] key) {
             try {
-                return database.get(key);
+                byte[] stored = database.get(key);
+                return RowPieces.mayContinue(stored) ? getWhole(key) : stored;
             } catch (RocksDBException e) {
                 throw translate(folder, e);
+            }
+        }
+
+        /** Starts again, since a write may have come after the first piece was read. */
+        private byte @Nullable [] getWhole(byte[] key) {
+            try (Cursor cursor = scan(key, Arrays.copyOf(key, key.length + 1), false)) {
+                Row row = cursor.next();
+                return row == null ? null : row.value();
             }
         }
 
@@ -384,59 +408,6 @@ final class RocksCheckpoint implements Checkpoint {
                 }
             }
             return rows;
-        }
-    }
-
-    private final class RocksCursor implements Cursor {
-        private final ReadOptions reading;
-        private final List<Slice> bounds;
-        private final RocksIterator iterator;
-        private final boolean descending;
-        private boolean started;
-        private boolean ended;
-
-        RocksCursor(ReadOptions reading, List<Slice> bounds, boolean descending) {
-            this.reading = reading;
-            this.bounds = bounds;
-            this.descending = descending;
-            this.iterator = database.newIterator(reading);
-        }
-
-        @Override
-        public @Nullable Row next() {
-            if (!ended) {
-                advance();
-                if (iterator.isValid()) {
-                    return new Row(iterator.key(), iterator.value());
-                }
-                ended = true;
-            }
-            try {
-                iterator.status();
-                return null;
-            } catch (RocksDBException e) {
-                throw translate(folder, e);
-            }
-        }
-
-        private void advance() {
-            if (started && descending) {
-                iterator.prev();
-            } else if (started) {
-                iterator.next();
-            } else if (descending) {
-                iterator.seekToLast();
-            } else {
-                iterator.seekToFirst();
-            }
-            started = true;
-        }
-
-        @Override
-        public void close() {
-            iterator.close();
-            reading.close();
-            bounds.forEach(Slice::close);
         }
     }
 }
