@@ -11,23 +11,49 @@ import dev.vatline.node.charter.AuditEntries;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Quota;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
+import dev.vatline.values.directory.AuditRetention.Line;
+import dev.vatline.values.directory.AuditRetention.Share;
+import org.jspecify.annotations.Nullable;
+import dev.vatline.values.directory.AuditRetention.Key;
+import dev.vatline.node.peer.Records;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
-public record KeeperEntries(Rows rows) {
+public record KeeperEntries(Rows rows) implements AuditRetention.Store {
     private static final byte SPACE = 2;
+    private static final byte SHARES_SPACE = 5;
     private static final int PAGE_ENTRIES = 200;
 
     /** Adding an entry again changes only its outcome. */
     public void add(AuditEntry entry) {
         int number = List.of(entry.who(), entry.action(), entry.subject(), entry.detail())
                 .hashCode();
-        rows.put(key(entry.timeMillis(), Integer.toUnsignedLong(number)), encode(List.of(entry)));
-        byte[] oldestKept = key(Math.max(0, entry.timeMillis() - AuditEntry.KEPT_MILLIS), 0);
-        rows.keys(key(0, 0), oldestKept, AuditEntry.EXPIRED_AT_ONCE).forEach(rows::delete);
+        new AuditRetention(this).add(new Key(entry.timeMillis(), Integer.toUnsignedLong(number)), entry);
+    }
+
+    @Override
+    public @Nullable Line firstFrom(Key key) {
+        return scan(key, 1).stream().findFirst().orElse(null);
+    }
+
+    @Override
+    public void setEntry(Key key, @Nullable AuditEntry entry) {
+        set(bytesOf(key), entry == null ? null : encode(List.of(entry)));
+    }
+
+    @Override
+    public @Nullable Share share(String name) {
+        byte[] row = rows.get(shareKey(name));
+        return row == null ? null : Decoder.whole(row, in -> Records.read(Share.class, in));
+    }
+
+    @Override
+    public void setShare(String name, @Nullable Share share) {
+        set(shareKey(name), share == null ? null : Records.write(Share.class, share, new Encoder()).finish());
     }
 
     public static AuditEntry entryOf(long timeMillis, String who, Amendment amendment) {
@@ -36,14 +62,9 @@ public record KeeperEntries(Rows rows) {
     }
 
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {
-        List<Rows.Row> page =
-                rows.scan(key(from.fromMillis(), from.fromNumber()), key(Long.MAX_VALUE, 0), PAGE_ENTRIES, false);
-        ByteBuffer last =
-                ByteBuffer.wrap(page.isEmpty() ? key(0, 0) : page.getLast().key());
-        return new AdminReply.Entries(
-                page.stream().flatMap(row -> decode(row.value()).stream()).toList(),
-                last.getLong(1),
-                last.getLong(1 + Long.BYTES) + 1);
+        List<Line> page = scan(new Key(from.fromMillis(), from.fromNumber()), PAGE_ENTRIES);
+        Key last = page.isEmpty() ? new Key(0, 0) : page.getLast().key();
+        return new AdminReply.Entries(page.stream().map(Line::entry).toList(), last.timeMillis(), last.id() + 1);
     }
 
     static byte[] encode(List<AuditEntry> entries) {
@@ -91,11 +112,34 @@ public record KeeperEntries(Rows rows) {
         };
     }
 
-    private static byte[] key(long timeMillis, long number) {
+    private List<Line> scan(Key from, int limit) {
+        return rows.scan(bytesOf(from), bytesOf(new Key(Long.MAX_VALUE, 0)), limit, false).stream()
+                .map(row -> new Line(keyOf(row.key()), decode(row.value()).getFirst()))
+                .toList();
+    }
+
+    private void set(byte[] key, byte @Nullable [] value) {
+        if (value == null) {
+            rows.delete(key);
+        } else {
+            rows.put(key, value);
+        }
+    }
+
+    private static byte[] shareKey(String name) {
+        return new Encoder().tag(SHARES_SPACE).text(name).finish();
+    }
+
+    private static Key keyOf(byte[] bytes) {
+        ByteBuffer key = ByteBuffer.wrap(bytes);
+        return new Key(key.getLong(1), key.getLong(1 + Long.BYTES));
+    }
+
+    private static byte[] bytesOf(Key key) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES)
                 .put(SPACE)
-                .putLong(timeMillis)
-                .putLong(number)
+                .putLong(key.timeMillis())
+                .putLong(key.id())
                 .array();
     }
 }

@@ -4,22 +4,44 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
+import dev.vatline.values.directory.AuditRetention.Key;
+import dev.vatline.values.directory.AuditRetention.Line;
+import dev.vatline.values.directory.AuditRetention.Share;
+import org.jspecify.annotations.Nullable;
 import dev.vatline.values.directory.ProgramInfo;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
-record HostAuditLog(Table<Key, AuditEntry> entries) implements Steps.OfAuditLog {
+record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares) implements Steps.OfAuditLog, AuditRetention.Store {
     private static final int REASON_CHARACTERS = 400;
-
-    record Key(long timeMillis, long id) {}
 
     Key add(AuditEntry entry, long id) {
         Key key = new Key(entry.timeMillis(), id);
-        entries.put(key, entry);
-        Key oldestKept = new Key(entry.timeMillis() - AuditEntry.KEPT_MILLIS, 0);
-        entries.read(entries.range(null, oldestKept), AuditEntry.EXPIRED_AT_ONCE)
-                .rows()
-                .forEach(row -> entries.remove(row.key()));
+        new AuditRetention(this).add(key, entry);
         return key;
+    }
+
+    @Override
+    public @Nullable Line firstFrom(Key key) {
+        return entries.read(entries.range(key, null), 1).rows().stream()
+                .map(row -> new Line(row.key(), row.value()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public void setEntry(Key key, @Nullable AuditEntry entry) {
+        var _ = entries.update(key, _ -> entry);
+    }
+
+    @Override
+    public @Nullable Share share(String name) {
+        return shares.get(name);
+    }
+
+    @Override
+    public void setShare(String name, @Nullable Share share) {
+        var _ = shares.update(name, _ -> share);
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
@@ -48,7 +49,7 @@ record Reception(
     private static final int LONGEST_LANE_CHARS = 200;
 
     private interface AuditStep<T> {
-        Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
+        Promise<T> save(HostSteps steps, AuditRetention.Key entry, Promise<T> result);
     }
 
     @Override

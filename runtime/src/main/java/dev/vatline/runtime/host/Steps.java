@@ -6,6 +6,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
+import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
@@ -28,11 +29,11 @@ interface Steps {
     }
 
     interface OfAuditLog {
-        Promise<ProgramInfo> auditProgram(HostAuditLog.Key entry, Promise<ProgramInfo> result);
+        Promise<ProgramInfo> auditProgram(AuditRetention.Key entry, Promise<ProgramInfo> result);
 
-        Promise<Void> auditEnd(HostAuditLog.Key entry, Promise<Void> result);
+        Promise<Void> auditEnd(AuditRetention.Key entry, Promise<Void> result);
 
-        Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result);
+        Promise<Directory.Entry> auditMove(AuditRetention.Key entry, Promise<Directory.Entry> result);
     }
 
     interface OfShard {

@@ -11,6 +11,7 @@ import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk;
 import java.time.Instant;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
     private Table<String, Set<String>> inheritedDoubts = table();
     private Table<String, Schema> histories = table();
-    private Table<HostAuditLog.Key, AuditEntry> auditLog = table();
+    private Table<AuditRetention.Key, AuditEntry> auditLog = table();
     private Table<Integer, Instant> lostKeys = table();
     private Table<String, Long> changesSent = table();
     private Table<KeyedCalls.Key, Boolean> failuresShown = table();
@@ -48,6 +49,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<String, Set<String>> judgedJars = table();
     private Table<String, Boolean> services = table();
     private Table<String, Set<Integer>> droppedVersions = table();
+    private Table<String, AuditRetention.Share> auditShares = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -68,7 +70,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
 
     private List<Object> parts(Hosts hosts) {
         ProgramCache cache = hosts.programs().cache();
-        var audit = new HostAuditLog(auditLog);
+        var audit = new HostAuditLog(auditLog, auditShares);
         var references = new ShownReferences(shown, hosts);
         var unused = new Tickets(tickets, hosts);
         var answered = new AnsweredKeys(keys, hosts);

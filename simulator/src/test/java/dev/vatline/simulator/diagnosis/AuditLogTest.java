@@ -27,6 +27,7 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
@@ -56,6 +57,22 @@ class AuditLogTest {
         assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
                 .map(AuditLog.Line::subject)
                 .containsExactly("", "vat20", "", "vat0");
+    }
+
+    @Test
+    void aHoldersEntriesOfOneActionAreBoundedInSize() {
+        Client client = world.client("east");
+        client.await(client.frontDesk().forgetLostKeys());
+        var reach = Optional.of(List.of("x".repeat((int) (AuditRetention.SHARE_BYTES / 8))));
+        for (int number = 0; number < 9; number++) {
+            var refused = client.frontDesk().deploy("p" + number, new byte[1], Intent.DEPLOY, reach);
+            assertThatThrownBy(() -> client.await(refused)).isInstanceOf(Failure.class);
+        }
+
+        assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
+                .extracting(line -> line.action() + " " + line.subject())
+                .startsWith("abandon ", "dropped deploy", "deploy p2")
+                .hasSize(9);
     }
 
     @Test

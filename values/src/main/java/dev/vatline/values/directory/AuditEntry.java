@@ -1,7 +1,5 @@
 package dev.vatline.values.directory;
 
-import java.time.Duration;
-
 /**
  * One change that an operator made to a cluster.
  *
@@ -12,10 +10,6 @@ import java.time.Duration;
  */
 public record AuditEntry(long timeMillis, String who, String action, String subject, String detail, String outcome) {
     public static final String STARTED = "started";
-    /** Each new entry removes up to {@link #EXPIRED_AT_ONCE} of its log's that are this much older. */
-    public static final long KEPT_MILLIS = Duration.ofDays(3653).toMillis();
-
-    public static final int EXPIRED_AT_ONCE = 2;
     public static final String DONE = "done";
 
     /** The table in which each host keeps its entries. A key starts with the time. */

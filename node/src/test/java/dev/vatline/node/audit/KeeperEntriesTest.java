@@ -1,0 +1,75 @@
+package dev.vatline.node.audit;
+
+import static dev.vatline.values.directory.AuditRetention.DROPPED;
+import static dev.vatline.values.directory.AuditRetention.SHARE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.store.OfflineRows;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.values.directory.AuditEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeeperEntriesTest {
+    /** Fifteen entries with it fit in a share. */
+    private static final String LARGE = "x".repeat((int) (SHARE_BYTES / 16));
+
+    private final OfflineRows rows = new OfflineRows(null);
+    private final KeeperEntries log = new KeeperEntries(rows);
+    private long nowMillis;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aFloodPushesOutOnlyItsOwnKindAndOneNoteCountsThose(long seed) {
+        var random = new SplittableRandom(seed);
+        List<AuditEntry> others = new ArrayList<>();
+        for (int number = 0; number < 60; number++) {
+            for (int more = number < 10 ? random.nextInt(700) : 0; more > 0; more--) {
+                others.add(random.nextBoolean() ? add("ann", "quota", "", "") : add("bob", "token create", "", ""));
+            }
+            // A new leader adds the latest again.
+            log.add(add("ann", "token create", "token-" + number, LARGE));
+        }
+
+        List<AuditEntry> left = readAll();
+        assertThat(left.stream().filter(entry -> entry.detail().isEmpty())).isEqualTo(others);
+        assertThat(left.stream().filter(entry -> entry.detail().equals(LARGE)).map(AuditEntry::subject))
+                .isEqualTo(IntStream.range(45, 60).mapToObj(it -> "token-" + it).toList());
+        assertThat(left.stream().filter(entry -> entry.action().equals(DROPPED)))
+                .extracting(note -> note.who() + " " + note.subject() + ": " + note.detail())
+                .containsExactly("ann token create: 45 up to this time, to keep the latest 16 MiB");
+    }
+
+    @Test
+    void entriesThatExpireLeaveNothingOfTheirShare() {
+        IntStream.range(0, 17).forEach(_ -> add("ann", "quota", "", LARGE));
+        nowMillis += Duration.ofDays(3654).toMillis();
+        List<AuditEntry> recent =
+                IntStream.range(0, 8).mapToObj(_ -> add("bob", "quota", "", "")).toList();
+
+        assertThat(readAll()).isEqualTo(recent);
+        assertThat(rows.keys(new byte[0], new byte[] {-1}, 100)).hasSize(recent.size() + 1);
+    }
+
+    private AuditEntry add(String who, String action, String subject, String detail) {
+        var entry = new AuditEntry(++nowMillis, who, action, subject, detail, AuditEntry.DONE);
+        log.add(entry);
+        return entry;
+    }
+
+    private List<AuditEntry> readAll() {
+        List<AuditEntry> all = new ArrayList<>();
+        AdminReply.Entries page = log.read(new AdminRequest.ReadEntries(0, 0));
+        while (all.addAll(page.entries())) {
+            page = log.read(new AdminRequest.ReadEntries(page.nextMillis(), page.nextNumber()));
+        }
+        return all;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.vatline.values.directory;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds to one part of the audit log, and bounds it by age and by size. Each holder has a share for each action, so a flood pushes
+ * out only its own kind of entry. One note then stands where those were, and counts them. New entries do all the trimming, a few
+ * rows each, so it needs no timer and a wrong clock cannot empty the log.
+ */
+public record AuditRetention(Store store) {
+    public static final long SHARE_BYTES = 16 << 20;
+
+    /** The action of a note. Its subject is the action of the entries that it stands for. */
+    public static final String DROPPED = "dropped";
+
+    private static final long KEPT_MILLIS = Duration.ofDays(3653).toMillis();
+    private static final Key FIRST = new Key(0, 0);
+    private static final int EXPIRED_AT_ONCE = 2;
+    private static final int SEARCHED_AT_ONCE = 256;
+
+    /** What an entry counts for its key and its outcome. */
+    private static final int ENTRY_BYTES = 64;
+
+    /** The order of the log. No id is negative. */
+    public record Key(long timeMillis, long id) {
+        private Key next() {
+            return new Key(timeMillis, id + 1);
+        }
+
+        private boolean isBefore(Key other) {
+            return timeMillis == other.timeMillis ? id < other.id : timeMillis < other.timeMillis;
+        }
+    }
+
+    public record Line(Key key, AuditEntry entry) {}
+
+    /**
+     * What one holder's entries of one action take.
+     *
+     * @param start those before it are not counted: they are an earlier release's, or were made by a clock that was behind
+     * @param dropped how many have been pushed out
+     * @param note where their note is, if any have
+     */
+    public record Share(Key start, long bytes, long dropped, Key note) {
+        private Share plus(long moreBytes) {
+            return new Share(start, bytes + moreBytes, dropped, note);
+        }
+    }
+
+    /** Where a kernel or the keepers save their part. */
+    public interface Store {
+        @Nullable
+        Line firstFrom(Key key);
+
+        /** Null removes it. */
+        void setEntry(Key key, @Nullable AuditEntry entry);
+
+        @Nullable
+        Share share(String name);
+
+        /** Null removes it. */
+        void setShare(String name, @Nullable Share share);
+    }
+
+    /** Adding under a key again only replaces its entry. */
+    public void add(Key key, AuditEntry entry) {
+        Line there = store.firstFrom(key);
+        store.setEntry(key, entry);
+        if (there == null || !there.key.equals(key)) {
+            count(key, entry);
+            expireBefore(key.timeMillis - KEPT_MILLIS);
+        }
+    }
+
+    private void count(Key key, AuditEntry entry) {
+        String name = shareOf(entry);
+        Share saved = store.share(name);
+        Share share = saved == null ? new Share(new Key(key.timeMillis, 0), 0, 0, FIRST) : saved;
+        if (!key.isBefore(share.start)) {
+            store.setShare(name, trim(name, share.plus(sizeOf(entry))));
+        }
+    }
+
+    /** A search that meets too many entries of other shares goes on at the next addition. */
+    private Share trim(String name, Share full) {
+        Share share = full;
+        for (int rows = 0; rows < SEARCHED_AT_ONCE && share.bytes > SHARE_BYTES; rows++) {
+            Line line = store.firstFrom(share.start);
+            if (line == null) {
+                break;
+            }
+            share = shareOf(line.entry).equals(name)
+                    ? drop(line, share)
+                    : new Share(line.key.next(), share.bytes, share.dropped, share.note);
+        }
+        return share;
+    }
+
+    private Share drop(Line line, Share share) {
+        if (share.dropped > 0) {
+            store.setEntry(share.note, null);
+        }
+        AuditEntry entry = line.entry;
+        long dropped = share.dropped + 1;
+        String detail = dropped + " up to this time, to keep the latest " + (SHARE_BYTES >> 20) + " MiB";
+        store.setEntry(
+                line.key, new AuditEntry(entry.timeMillis(), entry.who(), DROPPED, entry.action(), detail, AuditEntry.DONE));
+        return new Share(line.key.next(), share.bytes - sizeOf(entry), dropped, line.key);
+    }
+
+    private void expireBefore(long timeMillis) {
+        for (int rows = 0; rows < EXPIRED_AT_ONCE; rows++) {
+            Line oldest = store.firstFrom(FIRST);
+            if (oldest == null || oldest.key.timeMillis >= timeMillis) {
+                return;
+            }
+            store.setEntry(oldest.key, null);
+            String name = shareOf(oldest.entry);
+            Share share = store.share(name);
+            if (share != null && !oldest.key.isBefore(share.start)) {
+                Share left = share.plus(-sizeOf(oldest.entry));
+                store.setShare(name, left.bytes > 0 ? left : null);
+            }
+        }
+    }
+
+    private static String shareOf(AuditEntry entry) {
+        return entry.action() + ":" + entry.who();
+    }
+
+    private static long sizeOf(AuditEntry entry) {
+        String words = entry.who() + entry.action() + entry.subject() + entry.detail();
+        return ENTRY_BYTES + (long) words.getBytes(StandardCharsets.UTF_8).length;
+    }
+}
