@@ -20,10 +20,21 @@ These were compared on paper. The price is that reading asks every kernel, and t
 
 Requests that lack the right are not listed, and nor is the creation of vats, which applications do by the thousand.
 
-**Trimming.** A limit on the count would bound its size, but would let a holder erase a deed with a flood of harmless changes. So entries go by age, after ten years. Each new entry removes at most two,
-which needs no timer, and a wrong clock cannot empty the log.
+## Trimming
 
-## What can be lost
+Entries go after ten years. Each new entry removes at most two, which needs no timer, and a wrong clock cannot empty the log.
 
-An override's entry waits on its node until the map has a leader. Entries go only with every copy of their log. If all the map's disks are lost, the nodes still have its latest 32. Abandoning a kernel loses its entries, and a restore
-loses the map's: those of tokens, nodes, the placement, `retire`, `abandon` and overrides. If a kernel is silent, the command exits with 3.
+At first that was the only bound, since a limit on size lets a holder erase a deed with a flood of harmless changes. But scripts make changes too: the soak dismisses failures all the time, and its audit log only grew.
+
+| A bound on size | Why not, or why |
+|---|---|
+| Drop the oldest entries of a full log | Any operator's flood would erase everybody's entries. |
+| Refuse changes while it is full | It loses nothing, but a runaway script could then stop deployments for ten years. A command that empties the log would be a flood by other means. |
+| Stop listing, and only count | A flood before a deed hides it as well as one after, and recent entries are the ones that are wanted. |
+| **A share of 16 MiB for each holder and action** | Chosen. A flood of dismissals pushes out only that holder's older dismissals, and a note says how many and until when. |
+
+These too were compared on paper. A holder can still hide which vat they ended by ending 100,000 more, but not that they did so. The bound grows with the number of holders, whom only an administrator can add.
+Entries of earlier releases are in no share, so they need no migration and go only by age.
+
+A share has no index. It remembers how far it has looked for its oldest entry, and each new entry looks at up to 256 more. So it can pass its size by one entry for each 256 of other kinds, until the search has caught up.
+`AuditRetention` has the rule for both hosts and keepers. `KeeperEntriesTest` and `AuditLogTest` check it.

@@ -34,6 +34,8 @@ The row with the empty key holds the format, the index and term of the last entr
 rows that are not resident, and the number of **pages**. A page holds up to 512 resident rows, under the byte 255 and its first key. Rows of one
 length keep only the bits in which they differ; `RowPage` has the layout. All other rows are the kernel's, as they are.
 
+Of a row that is over 132 KiB, only that much is under its key. Its size is under the bytes 255, 255, 0 and its key. Each further piece is under 255, 255, 1, its key and its offset. Sizes and offsets take four bytes, high first.
+
 ## Small files, format 1
 
 The format (one byte), the contents, and their checksum. They are replaced by renaming.

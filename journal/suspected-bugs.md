@@ -7,13 +7,12 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Handshakes | A flood of them from strangers delays all new connections. |
-| Audit log | It is trimmed by age alone, so it holds all the changes of ten years, however many. |
 
 ## Could stop, wait or leak
 
 | Where | What |
 |---|---|
-| Memory | RocksDB's memory has no enforced bound, though it levelled off at 700 MB. Two turns near the limit on references can together fill the heap. |
+| Memory | Two turns near the limit on references can together fill the heap. |
 | Feeds | An entry with over 50,000 promises that a release saved can be too large to read. |
 | Long steps | Seams and answers that come after a moving vat has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |

@@ -178,7 +178,8 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public Cursor scanAll(byte[] from) {
-        return new RocksCursor(folder, database, new ReadOptions().setFillCache(false), from, RowPieces.FIRST_KEY, false);
+        return new RocksCursor(
+                folder, database, new ReadOptions().setFillCache(false), from, RowPieces.FIRST_KEY, false);
     }
 
     @Override

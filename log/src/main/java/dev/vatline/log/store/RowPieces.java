@@ -91,7 +91,9 @@ final class RowPieces {
         }
         try (ReadOptions reading = new ReadOptions().setSnapshot(snapshot).setFillCache(false)) {
             byte[] size = database.get(reading, join(SIZES, key));
-            byte[] whole = size == null ? stored : Arrays.copyOf(stored, ByteBuffer.wrap(size).getInt());
+            byte[] whole = size == null
+                    ? stored
+                    : Arrays.copyOf(stored, ByteBuffer.wrap(size).getInt());
             for (int offset = PIECE_BYTES; offset < whole.length; offset += PIECE_BYTES) {
                 byte[] piece = pieceKey(key, offset);
                 int length = Math.min(PIECE_BYTES, whole.length - offset);
@@ -112,7 +114,10 @@ final class RowPieces {
     }
 
     private static byte[] join(byte[] first, byte[] second) {
-        return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
     }
 
     /** Walks through the stored sizes beside a write's ascending keys, so a small row costs one comparison. */
@@ -132,7 +137,9 @@ final class RowPieces {
             if (nextKey != null && Arrays.compareUnsigned(nextKey, key) < 0) {
                 seek(key);
             }
-            return Arrays.equals(nextKey, key) ? ByteBuffer.wrap(iterator.value()).getInt() : 0;
+            return Arrays.equals(nextKey, key)
+                    ? ByteBuffer.wrap(iterator.value()).getInt()
+                    : 0;
         }
 
         private void seek(byte[] key) throws RocksDBException {

@@ -49,7 +49,8 @@ final class RowPiecesTest {
     @ValueSource(longs = {1, 2, 3})
     void rowsThatGrowShrinkAndGoAreReadAsWrittenAndLeaveNothing(long seed) throws RocksDBException {
         var random = new SplittableRandom(seed);
-        byte[] likeAPiece = ByteBuffer.allocate(5).put((byte) 1).putInt(PIECE_BYTES).array();
+        byte[] likeAPiece =
+                ByteBuffer.allocate(5).put((byte) 1).putInt(PIECE_BYTES).array();
         List<byte[]> keys = List.of(new byte[] {1}, new byte[] {1, 0}, likeAPiece, KEY, new byte[] {-2, -1});
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         for (int opening = 0; opening < 3; opening++) {
@@ -89,7 +90,8 @@ final class RowPiecesTest {
             try {
                 while (!writing.isDone()) {
                     byte[] value = checkpoint.get(KEY);
-                    assertThat(value == null || Arrays.equals(value, filledWith(value[0]))).isTrue();
+                    assertThat(value == null || Arrays.equals(value, filledWith(value[0])))
+                            .isTrue();
                 }
             } finally {
                 writing.join();

@@ -10,17 +10,17 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.AuditEntries;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Quota;
+import dev.vatline.node.peer.Records;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.AuditRetention;
+import dev.vatline.values.directory.AuditRetention.Key;
 import dev.vatline.values.directory.AuditRetention.Line;
 import dev.vatline.values.directory.AuditRetention.Share;
-import org.jspecify.annotations.Nullable;
-import dev.vatline.values.directory.AuditRetention.Key;
-import dev.vatline.node.peer.Records;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
 public record KeeperEntries(Rows rows) implements AuditRetention.Store {
@@ -53,7 +53,11 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
 
     @Override
     public void setShare(String name, @Nullable Share share) {
-        set(shareKey(name), share == null ? null : Records.write(Share.class, share, new Encoder()).finish());
+        set(
+                shareKey(name),
+                share == null
+                        ? null
+                        : Records.write(Share.class, share, new Encoder()).finish());
     }
 
     public static AuditEntry entryOf(long timeMillis, String who, Amendment amendment) {

@@ -8,11 +8,12 @@ import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.AuditRetention.Key;
 import dev.vatline.values.directory.AuditRetention.Line;
 import dev.vatline.values.directory.AuditRetention.Share;
-import org.jspecify.annotations.Nullable;
 import dev.vatline.values.directory.ProgramInfo;
+import org.jspecify.annotations.Nullable;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
-record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares) implements Steps.OfAuditLog, AuditRetention.Store {
+record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares)
+        implements Steps.OfAuditLog, AuditRetention.Store {
     private static final int REASON_CHARACTERS = 400;
 
     Key add(AuditEntry entry, long id) {

@@ -106,7 +106,8 @@ public record AuditRetention(Store store) {
         long dropped = share.dropped + 1;
         String detail = dropped + " up to this time, to keep the latest " + (SHARE_BYTES >> 20) + " MiB";
         store.setEntry(
-                line.key, new AuditEntry(entry.timeMillis(), entry.who(), DROPPED, entry.action(), detail, AuditEntry.DONE));
+                line.key,
+                new AuditEntry(entry.timeMillis(), entry.who(), DROPPED, entry.action(), detail, AuditEntry.DONE));
         return new Share(line.key.next(), share.bytes - sizeOf(entry), dropped, line.key);
     }
 
