@@ -13,7 +13,6 @@ import dev.vatline.node.charter.Quota;
 import dev.vatline.node.peer.Records;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.AuditRetention;
-import dev.vatline.values.directory.AuditRetention.Key;
 import dev.vatline.values.directory.AuditRetention.Line;
 import dev.vatline.values.directory.AuditRetention.Share;
 import java.nio.ByteBuffer;
@@ -32,16 +31,16 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
     public void add(AuditEntry entry) {
         int number = List.of(entry.who(), entry.action(), entry.subject(), entry.detail())
                 .hashCode();
-        new AuditRetention(this).add(new Key(entry.timeMillis(), Integer.toUnsignedLong(number)), entry);
+        new AuditRetention(this).add(new AuditRetention.Key(entry.timeMillis(), Integer.toUnsignedLong(number)), entry);
     }
 
     @Override
-    public @Nullable Line firstFrom(Key key) {
+    public @Nullable Line firstFrom(AuditRetention.Key key) {
         return scan(key, 1).stream().findFirst().orElse(null);
     }
 
     @Override
-    public void setEntry(Key key, @Nullable AuditEntry entry) {
+    public void setEntry(AuditRetention.Key key, @Nullable AuditEntry entry) {
         set(bytesOf(key), entry == null ? null : encode(List.of(entry)));
     }
 
@@ -66,8 +65,9 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
     }
 
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {
-        List<Line> page = scan(new Key(from.fromMillis(), from.fromNumber()), PAGE_ENTRIES);
-        Key last = page.isEmpty() ? new Key(0, 0) : page.getLast().key();
+        List<Line> page = scan(new AuditRetention.Key(from.fromMillis(), from.fromNumber()), PAGE_ENTRIES);
+        AuditRetention.Key last =
+                page.isEmpty() ? new AuditRetention.Key(0, 0) : page.getLast().key();
         return new AdminReply.Entries(page.stream().map(Line::entry).toList(), last.timeMillis(), last.id() + 1);
     }
 
@@ -116,8 +116,8 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         };
     }
 
-    private List<Line> scan(Key from, int limit) {
-        return rows.scan(bytesOf(from), bytesOf(new Key(Long.MAX_VALUE, 0)), limit, false).stream()
+    private List<Line> scan(AuditRetention.Key from, int limit) {
+        return rows.scan(bytesOf(from), bytesOf(new AuditRetention.Key(Long.MAX_VALUE, 0)), limit, false).stream()
                 .map(row -> new Line(keyOf(row.key()), decode(row.value()).getFirst()))
                 .toList();
     }
@@ -134,12 +134,12 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         return new Encoder().tag(SHARES_SPACE).text(name).finish();
     }
 
-    private static Key keyOf(byte[] bytes) {
+    private static AuditRetention.Key keyOf(byte[] bytes) {
         ByteBuffer key = ByteBuffer.wrap(bytes);
-        return new Key(key.getLong(1), key.getLong(1 + Long.BYTES));
+        return new AuditRetention.Key(key.getLong(1), key.getLong(1 + Long.BYTES));
     }
 
-    private static byte[] bytesOf(Key key) {
+    private static byte[] bytesOf(AuditRetention.Key key) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES)
                 .put(SPACE)
                 .putLong(key.timeMillis())

@@ -5,25 +5,24 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.AuditRetention;
-import dev.vatline.values.directory.AuditRetention.Key;
 import dev.vatline.values.directory.AuditRetention.Line;
 import dev.vatline.values.directory.AuditRetention.Share;
 import dev.vatline.values.directory.ProgramInfo;
 import org.jspecify.annotations.Nullable;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
-record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares)
+record HostAuditLog(Table<AuditRetention.Key, AuditEntry> entries, Table<String, Share> shares)
         implements Steps.OfAuditLog, AuditRetention.Store {
     private static final int REASON_CHARACTERS = 400;
 
-    Key add(AuditEntry entry, long id) {
-        Key key = new Key(entry.timeMillis(), id);
+    AuditRetention.Key add(AuditEntry entry, long id) {
+        AuditRetention.Key key = new AuditRetention.Key(entry.timeMillis(), id);
         new AuditRetention(this).add(key, entry);
         return key;
     }
 
     @Override
-    public @Nullable Line firstFrom(Key key) {
+    public @Nullable Line firstFrom(AuditRetention.Key key) {
         return entries.read(entries.range(key, null), 1).rows().stream()
                 .map(row -> new Line(row.key(), row.value()))
                 .findFirst()
@@ -31,7 +30,7 @@ record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares)
     }
 
     @Override
-    public void setEntry(Key key, @Nullable AuditEntry entry) {
+    public void setEntry(AuditRetention.Key key, @Nullable AuditEntry entry) {
         var _ = entries.update(key, _ -> entry);
     }
 
@@ -46,22 +45,22 @@ record HostAuditLog(Table<Key, AuditEntry> entries, Table<String, Share> shares)
     }
 
     @Override
-    public Promise<ProgramInfo> auditProgram(Key entry, Promise<ProgramInfo> result) {
+    public Promise<ProgramInfo> auditProgram(AuditRetention.Key entry, Promise<ProgramInfo> result) {
         return finish(entry, result);
     }
 
     @Override
-    public Promise<Void> auditEnd(Key entry, Promise<Void> result) {
+    public Promise<Void> auditEnd(AuditRetention.Key entry, Promise<Void> result) {
         return finish(entry, result);
     }
 
     @Override
-    public Promise<Directory.Entry> auditMove(Key entry, Promise<Directory.Entry> result) {
+    public Promise<Directory.Entry> auditMove(AuditRetention.Key entry, Promise<Directory.Entry> result) {
         return finish(entry, result);
     }
 
     /** Notes how a change has ended, and passes its result on. */
-    private <T> Promise<T> finish(Key key, Promise<T> result) {
+    private <T> Promise<T> finish(AuditRetention.Key key, Promise<T> result) {
         String outcome = result.failure()
                 .map(failure -> "failed: " + failure.type() + ": " + firstLine(failure.message()))
                 .orElse(AuditEntry.DONE);
