@@ -191,19 +191,14 @@ final class RocksCheckpoint implements Checkpoint {
             }
         }
         try {
-            RowPieces.Cut cut = new RowPieces(database).cut(changes);
-            List<List<? extends Change>> runs = cutIntoFiles(cut.rowsAndSizes());
-            int runsOfRows = runs.size();
-            if (!cut.laterPieces().isEmpty()) {
-                runs.add(cut.laterPieces());
-            }
+            List<List<? extends Change>> runs = cutIntoFiles(new RowPieces(database).cut(changes));
             List<String> files = Drafts.fresh(folder, runs.size()).stream()
                     .map(name -> folder.path().resolve(name).toString())
                     .toList();
             for (int number = 0; number < runs.size(); number++) {
                 writeTable(files.get(number), runs.get(number));
                 // Resident pages are not read again while the replica runs.
-                if (number == runsOfRows || space(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) {
+                if (section(runs.get(number).getFirst()) != ReplicaRows.OWN_SPACE) {
                     warm(Path.of(files.get(number)));
                 }
             }
@@ -283,7 +278,8 @@ final class RocksCheckpoint implements Checkpoint {
         int fileStart = 0;
         for (int start = 0, end = 0; start < changes.size(); start = end) {
             long bytes = 0;
-            for (; end < changes.size() && space(changes.get(end)) == space(changes.get(start)); end++) {
+            int section = section(changes.get(start));
+            for (; end < changes.size() && section(changes.get(end)) == section; end++) {
                 byte[] value = changes.get(end).value();
                 bytes += value == null ? 0 : value.length;
             }
@@ -296,6 +292,12 @@ final class RocksCheckpoint implements Checkpoint {
         files.add(changes.subList(fileStart, changes.size()));
         files.removeIf(List::isEmpty);
         return files;
+    }
+
+    /** A space, or one past the last for the later pieces of large rows. */
+    private static int section(Change change) {
+        byte[] key = change.key();
+        return RowPieces.isLaterPiece(key) ? ReplicaRows.SPACES : space(key);
     }
 
     private static int space(Change change) {

@@ -31,9 +31,6 @@ final class RowPieces {
     private static final byte[] SIZES = join(FIRST_KEY, new byte[] {0});
     private static final byte[] PIECES = join(FIRST_KEY, new byte[] {1});
 
-    /** A write as RocksDB is given it. Each list is in order, and the second follows the first. */
-    record Cut(List<Change> rowsAndSizes, List<Change> laterPieces) {}
-
     /** It copies its bytes only when asked, so that a write does not hold its rows twice. */
     private record Piece(byte[] key, byte @Nullable [] whole, int offset) implements Change {
         @Override
@@ -55,8 +52,12 @@ final class RowPieces {
         return stored != null && stored.length == PIECE_BYTES;
     }
 
+    static boolean isLaterPiece(byte[] key) {
+        return Arrays.compareUnsigned(key, PIECES) >= 0;
+    }
+
     /** Cuts the large rows, and deletes the pieces that the changed rows no longer have. Only the writer may call it. */
-    Cut cut(List<? extends Change> changes) throws RocksDBException {
+    List<Change> cut(List<? extends Change> changes) throws RocksDBException {
         List<Change> rows = new ArrayList<>(changes.size());
         List<Change> sizes = new ArrayList<>();
         List<Change> pieces = new ArrayList<>();
@@ -81,7 +82,8 @@ final class RowPieces {
         rows.addAll(sizes);
         // The pieces of two rows can alternate, if one's key begins with the other's.
         pieces.sort(Comparator.comparing(Change::key, Arrays::compareUnsigned));
-        return new Cut(rows, pieces);
+        rows.addAll(pieces);
+        return rows;
     }
 
     /** The whole of a row whose stored value was read in this snapshot. */
