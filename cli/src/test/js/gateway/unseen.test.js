@@ -89,3 +89,24 @@ test("also if its call was still waiting for an argument", async (t) => {
   });
   failures("--dismiss", String(listed?.id));
 });
+
+test("a wait for a result's field outlasts the result's disposal, and is given its failure", async (t) => {
+  const play = await session(t).lookup("play-0").fresh();
+  /** @type {((error: Error) => void) | undefined} */
+  let reject;
+  class Slow extends RpcTarget {
+    add() {
+      return new Promise((_, fail) => {
+        reject = fail;
+      });
+    }
+  }
+  const result = play.tell(new Slow(), 1);
+  const field = failure(Reflect.get(result, "field"));
+  await until(() => reject !== undefined);
+  result[Symbol.dispose]();
+  await play.add(2);
+  reject?.(new RangeError("too late for the whole"));
+
+  assert.equal((await field).message, "too late for the whole");
+});

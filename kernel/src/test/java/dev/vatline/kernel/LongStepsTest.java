@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a step touches stays in the heap until its batch ends, so no step may grow with what a vat has saved. */
 class LongStepsTest {
@@ -34,33 +35,7 @@ class LongStepsTest {
     @Test
     void aMoveFailsWhileItsKernelHasMoreSeamsThanOneStepCanHandOver() {
         long ann = script.vat("ann", 1);
-        long holder = script.vat("holder", 2);
-        List<Long> resolvers = new ArrayList<>();
-        script.on("offer", play -> {
-            List<Act.MakePromise> made =
-                    IntStream.range(0, 1000).mapToObj(_ -> play.makePromise()).toList();
-            made.forEach(it -> resolvers.add(it.resolver()));
-            play.act(new Act.Save(
-                    play.self(),
-                    value("", resolvers.stream().mapToLong(it -> it).toArray())));
-            play.tell(
-                    play.argument(0),
-                    "hold",
-                    made.stream().mapToLong(Act.MakePromise::promise).toArray());
-        });
-        script.on("hold", play -> {
-            play.act(new Act.Save(play.makeObject(), play.delivery.message()));
-            LongStream.of(play.delivery.message().references()).forEach(promise -> play.tell(promise, "tick"));
-        });
-        script.on(
-                "resolve",
-                play -> resolvers
-                        .subList(play.number(), play.number() + 1000)
-                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.self())))));
-        for (int done = 0; done < MANY; done += 1000) {
-            client.ask(ann, "offer", holder);
-        }
-        script.settle();
+        offerPromises(ann);
         script.rig.network.freeze(1, 2, 100_000);
         for (int done = 0; done < MANY; done += 1000) {
             client.ask(ann, "resolve " + done);
@@ -76,6 +51,33 @@ class LongStepsTest {
         assertThat(client.await(script.move(ann, 1, 0))).isInstanceOf(Outcome.Data.class);
         client.await(script.move(ann, 0, 1));
         script.finish();
+    }
+
+    @Test
+    @ExpectedToFail(value = "seams are counted only before the vat stops", withExceptions = AssertionError.class)
+    void aCutIsWithinTheLimitOnSeamsThoughManyComeAfterItsVatHasStopped() {
+        long ann = script.vat("ann", 1);
+        long bob = script.vat("bob", 1);
+        offerPromises(ann);
+        script.on("park", Play::parks);
+        client.tell(ann, "park");
+        IntStream.range(0, MANY / 1000).forEach(lot -> client.tell(ann, "resolve " + lot * 1000));
+        script.settle();
+        long parked = script.kernel(1).parkedTurns().getFirst().id();
+        client.tell(bob, "park");
+        IntStream.range(0, MANY).forEach(_ -> client.send(new Act.Send(bob, padded("later", 3000), Names.NONE)));
+        script.settle();
+        script.rig.network.freeze(1, 2, 100_000);
+        Machine source = script.rig.machines.get(1);
+        script.move(bob, 1, 0);
+        script.rig.clock.runUntil("it had stopped", () -> count(source, Space.STALLED_CALLS) < MANY);
+
+        script.on("park", _ -> {});
+        source.use(kernel -> kernel.retry(parked));
+        script.rig.clock.runUntil("it had left", () -> count(source, Space.STALLED_CALLS) == 0);
+
+        assertThat(count(source, Space.SEAMS))
+                .isLessThanOrEqualTo(Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
     }
 
     @ParameterizedTest
@@ -180,6 +182,37 @@ class LongStepsTest {
         });
 
         assertThat(reads[1]).isLessThan(MANY / 4);
+    }
+
+    /** Each promise that "resolve" decides then leaves a seam in kernel 1, until kernel 2 has heard. */
+    private void offerPromises(long ann) {
+        long holder = script.vat("holder", 2);
+        List<Long> resolvers = new ArrayList<>();
+        script.on("offer", play -> {
+            List<Act.MakePromise> made =
+                    IntStream.range(0, 1000).mapToObj(_ -> play.makePromise()).toList();
+            made.forEach(it -> resolvers.add(it.resolver()));
+            play.act(new Act.Save(
+                    play.self(),
+                    value("", resolvers.stream().mapToLong(it -> it).toArray())));
+            play.tell(
+                    play.argument(0),
+                    "hold",
+                    made.stream().mapToLong(Act.MakePromise::promise).toArray());
+        });
+        script.on("hold", play -> {
+            play.act(new Act.Save(play.makeObject(), play.delivery.message()));
+            LongStream.of(play.delivery.message().references()).forEach(promise -> play.tell(promise, "tick"));
+        });
+        script.on(
+                "resolve",
+                play -> resolvers
+                        .subList(play.number(), play.number() + 1000)
+                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.self())))));
+        for (int done = 0; done < MANY; done += 1000) {
+            client.ask(ann, "offer", holder);
+        }
+        script.settle();
     }
 
     /** Runs until a space is empty. With {@code crashes}, the leader changes when it has begun to shrink. */

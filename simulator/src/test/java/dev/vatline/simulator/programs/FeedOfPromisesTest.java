@@ -19,12 +19,14 @@ import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The values of the settled promises in a feed's entries travel with each page. */
 class FeedOfPromisesTest {
@@ -44,6 +46,9 @@ class FeedOfPromisesTest {
         Promise<Void> postRefused(int receipts);
 
         Promise<Void> postSlips(int slips);
+
+        /** Makes the first entry larger than {@code append} allows, as the second release could. */
+        Promise<Void> addSlips(int slips);
 
         Promise<byte[]> print();
 
@@ -91,6 +96,17 @@ class FeedOfPromisesTest {
             Feed.append(
                     postings,
                     new Posting(Stream.generate(self::slip).limit(slips).toList()));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> addSlips(int slips) {
+            Feed.Entry<Posting> first = postings.get(1L).entry().orElseThrow();
+            var more = Stream.generate(export(Hub.class, this)::slip).limit(slips);
+            var larger = new Posting(
+                    Stream.concat(first.item().receipts().stream(), more).toList());
+            postings.put(
+                    1L, new Feed.Slot<>(Optional.empty(), Optional.of(new Feed.Entry<>(first.position(), larger))));
             return Promise.done();
         }
 
@@ -181,6 +197,16 @@ class FeedOfPromisesTest {
             assertThat(failure.message()).isEqualTo(refusal(i + 1));
         }
         assertEndsCleanly(page);
+    }
+
+    @Test
+    @ExpectedToFail(value = "one read replaces at most 50,000 promises", withExceptions = Failure.class)
+    void anEntryThatTheSecondReleaseSavedWithOverFiftyThousandPromisesCanBeRead() {
+        client.await(hub.postSlips(37_000));
+        client.await(hub.addSlips(37_000));
+        world.settle();
+
+        assertThat(client.await(hub.postings(Feed.Position.START))).hasSize(1);
     }
 
     @Test
