@@ -12,11 +12,17 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Memory | Two turns near the limit on references can together fill the heap. |
-| Feeds | An entry with over 50,000 promises that a release saved can be too large to read. |
-| Long steps | Seams and answers that come after a moving vat has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
+| Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
-| JavaScript | If only a field of a result was awaited and then given up, the result is kept until it settles, and its failure is not listed. |
 | `chaos --spread` | It restarts a node 6 s after a region froze, which is within the [17 s that need an operator](../docs/recovery.md#when-a-replica-waits), and then reports no recovery. That was seen in three runs of three on four cores, one of the third release. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. |
+
+## Settled
+
+| Suspected | What a test showed |
+|---|---|
+| Two turns near the limit on references can together fill the heap. | It is a known issue, though it took more than two. With a heap of 96 MiB a turn may send 57,000. Four that each sent 30,000 did no harm in one try. Eight that each sent 36,000 ended the node in five tries of eight. |
+| Seams that come after a moving vat has stopped are not counted. | It is a known issue: a cut met 6,000 where the limit was 5,242. Making the cut wait would keep a stopped vat waiting for a silent kernel, though the heap was seen to fill only at five times the limit. |
+| A feed's entry from an earlier release can be too large to read. | It is a known issue, for the second release alone: the first had no feeds, and the third has the limit. An entry of 74,000 promises of 1,400 bytes fails with `TooLarge`. |
+| A JavaScript result is kept, and its failure is not listed, if only a field was awaited and then given up. | It is no bug. The package gives that wait an id of its own, which no disposal releases. So the wait is still open, and is given the failure. `unseen.test.js` shows that. |
