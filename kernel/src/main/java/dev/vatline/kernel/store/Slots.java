@@ -1,5 +1,6 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.base.Names;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +48,18 @@ final class Slots<V> {
         }
     }
 
+    private final boolean hasOwnMinors;
     private @Nullable Slot<V>[] buckets = newBuckets(FIRST_BUCKETS);
     private int size;
+    /** Since it was last trimmed. */
+    private int mostSize;
+
     private int hand;
+
+    /** @param hasOwnMinors whether its minor keys are names that hardly two rows share. Rows that are made together then lie together. */
+    Slots(boolean hasOwnMinors) {
+        this.hasOwnMinors = hasOwnMinors;
+    }
 
     static int hash(long major, long minor) {
         long mixed = (major * 0x9E37_79B9_7F4A_7C15L + (minor >>> 6)) * 0xD6E8_FEB8_6659_FD93L;
@@ -74,6 +84,7 @@ final class Slots<V> {
         if (++size > buckets.length / BUCKETS_FOR_A_SLOT) {
             rehash(buckets.length * 2);
         }
+        mostSize = Math.max(mostSize, size);
         Slot<V> slot = new Slot<>(major, minor);
         link(slot);
         return slot;
@@ -108,11 +119,12 @@ final class Slots<V> {
         }
     }
 
-    /** Gives memory back once a table has become much smaller than it was. */
+    /** Gives up buckets that the last batch did not need. The few of a table whose rows come and go then stay in the processor's cache. */
     void trim() {
-        if (buckets.length > FIRST_BUCKETS << 10 && size < buckets.length >> 6) {
+        if (buckets.length > FIRST_BUCKETS << 3 && mostSize < buckets.length >> 4) {
             rehash(buckets.length >> 1);
         }
+        mostSize = size;
     }
 
     private void rehash(int length) {
@@ -134,7 +146,8 @@ final class Slots<V> {
     }
 
     private int bucket(long major, long minor) {
-        return hash(major, minor) & (buckets.length - 1);
+        return (hasOwnMinors ? hash(Names.maker(minor), Names.serial(minor)) : hash(major, minor))
+                & (buckets.length - 1);
     }
 
     @SuppressWarnings("unchecked") // Java has no arrays of a generic type.

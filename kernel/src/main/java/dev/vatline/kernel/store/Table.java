@@ -32,7 +32,7 @@ public final class Table<V> {
     private final int blobBytes;
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
-    private final Slots<V> cache = new Slots<>();
+    private final Slots<V> cache;
     private final Newcomers<V> newcomers = new Newcomers<>();
 
     /** A row that came and went leaves a null, so that flushing need not fetch it from memory again. */
@@ -58,6 +58,7 @@ public final class Table<V> {
     Table(Store store, Space space, long size, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         this.store = store;
         this.space = space;
+        cache = new Slots<>(space == Space.CONTINUATIONS || space == Space.ALARMS);
         lentKey = Key.toBytes(space, 0, 0);
         isCounted = SavedSizes.SPACES.contains(space);
         blobBytes = store.blobBytes(space);
