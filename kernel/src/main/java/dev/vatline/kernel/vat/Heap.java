@@ -125,13 +125,15 @@ public final class Heap {
             store.savedSizes.objectRowChangedUnread(vat);
         }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
-        if (!isAbsent) {
-            recent.remove(whole);
-        }
+        boolean wasRecent = !isAbsent && recent.remove(whole);
         if (row != null) {
             lastAbsent = null;
             byte[] bytes = store.encode(row, Value::write);
-            recent.add(whole, bytes);
+            if (wasRecent) {
+                recent.add(whole, bytes);
+            } else {
+                recent.offer(whole, bytes);
+            }
             if (isAbsent) {
                 store.rowsToChange().insert(whole, bytes);
             } else {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentRows {
     private static final int SET_BYTES = 256;
     private static final int FIRST_BYTES = 64 << 10;
-    private static final int USUAL_ROW_BYTES = 64;
+    private static final int USUAL_ROW_BYTES = 128;
 
     /** A row is the lengths of its key and its stored value, and then both. */
     private static final int HEADER_BYTES = 2;
@@ -25,7 +25,7 @@ final class RecentRows {
 
     private final int mostBytes;
 
-    /** In each set the newest row is first, and a zero follows the last. */
+    /** In each set the row that was added last is first, and a zero follows the last. */
     private byte[] sets;
 
     private int droppedBytes;
@@ -60,18 +60,42 @@ final class RecentRows {
         droppedBytes += sets[end] == 0 ? 0 : after(end) - end;
         System.arraycopy(sets, set, sets, set + rowBytes, end - set);
         sets[end + rowBytes] = 0;
-        sets[set] = (byte) key.length;
-        sets[set + 1] = (byte) value.length;
-        System.arraycopy(key, 0, sets, set + HEADER_BYTES, key.length);
-        System.arraycopy(value, 0, sets, set + HEADER_BYTES + key.length, value.length);
+        write(set, key, value);
     }
 
-    void remove(byte[] key) {
+    /** As {@link #add}, but once the array cannot grow, it pushes out no other row and is the next to go.
+     * Many rows are written, and then not read for long. */
+    void offer(byte[] key, byte[] value) {
+        if (sets.length < mostBytes) {
+            add(key, value);
+            return;
+        }
+        int set = setOf(key);
+        int end = set;
+        while (sets[end] != 0) {
+            end = after(end);
+        }
+        if (end + HEADER_BYTES + key.length + value.length < set + SET_BYTES) {
+            write(end, key, value);
+            sets[after(end)] = 0;
+        }
+    }
+
+    /** Returns whether it had the row. */
+    boolean remove(byte[] key) {
         int set = setOf(key);
         int row = find(set, key);
         if (row != ABSENT) {
             System.arraycopy(sets, after(row), sets, row, set + SET_BYTES - after(row));
         }
+        return row != ABSENT;
+    }
+
+    private void write(int row, byte[] key, byte[] value) {
+        sets[row] = (byte) key.length;
+        sets[row + 1] = (byte) value.length;
+        System.arraycopy(key, 0, sets, row + HEADER_BYTES, key.length);
+        System.arraycopy(value, 0, sets, row + HEADER_BYTES + key.length, value.length);
     }
 
     private void grow() {

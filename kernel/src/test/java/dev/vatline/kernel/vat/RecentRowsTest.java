@@ -38,6 +38,26 @@ class RecentRowsTest {
                 .isGreaterThan(9_500);
     }
 
+    @Test
+    void rowsThatAreOnlyWrittenTakeSpareRoomAndPushOutNone() {
+        RecentRows recent = new RecentRows(0);
+        Value value = new Value(new byte[] {7}, Value.EMPTY.references());
+        Encoder out = new Encoder();
+        value.write(out);
+        byte[] stored = out.finish();
+        recent.add(new byte[] {0}, stored);
+
+        for (byte key = 1; key < 100; key++) {
+            recent.offer(new byte[] {key}, stored);
+        }
+
+        assertThat(recent.get(new byte[] {0})).isEqualTo(value);
+        assertThat(recent.get(new byte[] {40})).isEqualTo(value);
+        assertThat(recent.get(new byte[] {99})).isNull();
+        assertThat(recent.remove(new byte[] {40})).isTrue();
+        assertThat(recent.remove(new byte[] {40})).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 64, 4096})
     void hasTheLatestValueOfARowOrNothing(int capacity) {
