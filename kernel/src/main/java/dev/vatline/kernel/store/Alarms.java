@@ -2,9 +2,9 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.NavigableSet;
+import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** What must happen at a later time. Only the earliest deadlines are in memory. */
 public final class Alarms {
@@ -49,8 +49,10 @@ public final class Alarms {
     private final Store store;
     private final Table<Alarm> alarms;
 
-    /** Every alarm before {@link #horizon}. */
-    private final NavigableSet<Key> near = new TreeSet<>();
+    /** Every alarm before {@link #horizon}. One that is cancelled stays until it is first. */
+    private KeyHeap near = new KeyHeap();
+
+    private boolean hasCancelled;
 
     private Key horizon = new Key(0, 0);
     private long setCount;
@@ -65,8 +67,11 @@ public final class Alarms {
         alarms.add(deadlineMillis, alarm.id, alarm);
         setCount++;
         Key key = new Key(deadlineMillis, alarm.id);
-        if (key.compareTo(horizon) < 0 && near.add(key) && near.size() > 2 * NEAR_ALARMS) {
-            horizon = near.removeLast();
+        if (key.compareTo(horizon) < 0) {
+            near.add(key);
+        }
+        if (near.size() > 2 * NEAR_ALARMS) {
+            fill(Stream.generate(near::removeFirst).limit(NEAR_ALARMS + 1).toList());
         }
     }
 
@@ -80,20 +85,17 @@ public final class Alarms {
     /** Returns whether it was set. */
     public boolean cancel(long deadlineMillis, long id) {
         Key key = new Key(deadlineMillis, id);
-        if (key.compareTo(horizon) >= 0) {
-            return alarms.remove(deadlineMillis, id) != null;
+        if (key.compareTo(horizon) < 0 && key.compareTo(near.first()) < 0) {
+            return false;
         }
-        boolean wasSet = near.remove(key);
-        if (wasSet) {
-            alarms.discard(deadlineMillis, id);
-        }
-        return wasSet;
+        hasCancelled |= deadlineMillis <= horizon.major();
+        return alarms.remove(deadlineMillis, id) != null;
     }
 
     /** As {@link #cancel}, for one that was set and has not been cancelled. If it is not due yet, it need not be fetched. */
     public void withdraw(long deadlineMillis, long id) {
         if (deadlineMillis > store.timeMillis()) {
-            near.remove(new Key(deadlineMillis, id));
+            hasCancelled |= deadlineMillis <= horizon.major();
             alarms.discard(deadlineMillis, id);
         } else {
             cancel(deadlineMillis, id);
@@ -102,16 +104,27 @@ public final class Alarms {
 
     /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        if (near.isEmpty() && alarms.size() > 0) {
-            near.addAll(alarms.keys(horizon, END, NEAR_ALARMS + 1));
-            horizon = near.size() > NEAR_ALARMS ? near.removeLast() : END;
+        while (hasCancelled
+                && near.size() > 0
+                && alarms.peek(near.first().major(), near.first().minor()) == null) {
+            var _ = near.removeFirst();
         }
-        return near.isEmpty() ? Long.MAX_VALUE : near.first().major();
+        if (near.size() == 0 && alarms.size() > 0) {
+            fill(alarms.keys(horizon, END, NEAR_ALARMS + 1));
+            hasCancelled = false;
+        }
+        return near.first().major();
     }
 
     /** Removes the alarm that {@link #dueMillis} has just spoken of. */
     public Alarm takeFirst() {
         Key key = near.removeFirst();
         return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
+    }
+
+    private void fill(List<Key> earliest) {
+        near = new KeyHeap();
+        earliest.stream().limit(NEAR_ALARMS).forEach(near::add);
+        horizon = earliest.size() > NEAR_ALARMS ? earliest.getLast() : END;
     }
 }

@@ -358,6 +358,36 @@ class StoreTest {
         assertThat(alarms.dueMillis()).isEqualTo(Long.MAX_VALUE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50, 20_000})
+    void alarmsThatAreCancelledAndSetAgainRingOnce(int keys) {
+        SplittableRandom dice = new SplittableRandom(keys);
+        Alarms alarms = new Alarms(store);
+        TreeSet<Key> model = new TreeSet<>();
+        for (int step = 0; step < 100_000; step++) {
+            int number = dice.nextInt(keys);
+            Key key = new Key(1 + number / 7, 1 + number % 7);
+            boolean mayRing = step / 10_000 % 2 == 0;
+            if (mayRing && dice.nextBoolean() && !model.isEmpty()) {
+                assertThat(new Key(alarms.dueMillis(), alarms.takeFirst().id())).isEqualTo(model.removeFirst());
+            } else if (dice.nextInt(8) == 0) {
+                assertThat(alarms.cancel(key.major(), key.minor())).isEqualTo(model.remove(key));
+            } else if (model.add(key)) {
+                alarms.set(key.major(), new Alarms.Alarm(Alarms.Kind.NOTICE, 0, key.minor(), 0));
+            } else {
+                alarms.withdraw(key.major(), key.minor());
+                model.remove(key);
+            }
+            if (dice.nextInt(500) == 0) {
+                store.flush();
+            }
+        }
+        for (Key key : model) {
+            assertThat(new Key(alarms.dueMillis(), alarms.takeFirst().id())).isEqualTo(key);
+        }
+        assertThat(alarms.dueMillis()).isEqualTo(Long.MAX_VALUE);
+    }
+
     private long rowsRereadOf(int count, int rowBytes) {
         table.allKeys().forEach(key -> table.remove(key.major(), key.minor()));
         store.flush();
