@@ -56,29 +56,40 @@ public final class Rules {
     private final Actor actor;
     private final Rights rights;
     private final NameIndex made = new NameIndex();
-    private final NameIndex roots = new NameIndex();
-    private final TouchedReferences touched;
+
+    /** Null while mentions are only counted, which is enough for nearly every turn. */
+    private final @Nullable TouchedReferences touched;
+
+    private @Nullable NameIndex roots;
+    private long mentions;
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
 
-    private Rules(Caps caps, Actor actor, Rights rights) {
+    private Rules(Caps caps, Actor actor, Rights rights, @Nullable TouchedReferences touched) {
         this.caps = caps;
         this.actor = actor;
         this.rights = rights;
-        touched = new TouchedReferences(caps.turnReferences(), made::contains);
+        this.touched = touched;
     }
 
     /** The first rule that the acts or the outcome break, or null. */
     public static Outcome.@Nullable Failure check(
             Caps caps, Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
-        Rules rules = new Rules(caps, actor, rights);
-        rules.limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
-        for (int i = 0; i < acts.size() && rules.breach == null; i++) {
-            rules.check(acts.get(i));
+        Rules usual = new Rules(caps, actor, rights, null);
+        Outcome.Failure breach = usual.firstBreach(acts, outcome);
+        return usual.mentions <= caps.turnReferences()
+                ? breach
+                : new Rules(caps, actor, rights, new TouchedReferences()).firstBreach(acts, outcome);
+    }
+
+    private Outcome.@Nullable Failure firstBreach(List<Act> acts, Outcome outcome) {
+        limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
+        for (int i = 0; i < acts.size() && breach == null; i++) {
+            check(acts.get(i));
         }
-        rules.check(outcome);
-        rules.limit("the size in bytes of all that is sent and saved", rules.sizeBytes, caps.turnBytes());
-        return rules.breach;
+        check(outcome);
+        limit("the size in bytes of all that is sent and saved", sizeBytes, caps.turnBytes());
+        return breach;
     }
 
     private void check(Act act) {
@@ -151,6 +162,7 @@ public final class Rules {
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());
                 make(make.root(), Names.Kind.OBJECT);
+                roots = roots == null ? new NameIndex() : roots;
                 roots.add(make.root());
                 check(new Value(make.state(), Value.EMPTY.references()));
             }
@@ -200,14 +212,15 @@ public final class Rules {
     }
 
     private void check(Outcome outcome) {
-        check(outcome.sizeBytes(), outcome.references());
-        carry(outcome.references());
+        long[] references = outcome.references();
+        check(outcome.sizeBytes(), references);
+        carry(references);
     }
 
     /** Counts the settled promises that go with something that is sent. */
     private void carry(long[] references) {
-        requireFew(touched.send(references));
-        if (breach == null && sizeBytes <= caps.turnBytes()) {
+        requireFew(references, true);
+        if (references.length > 0 && breach == null && sizeBytes <= caps.turnBytes()) {
             sizeBytes += SettledValues.sizeBytes(references, rights::settled, Limits.SHARED_BYTES);
         }
     }
@@ -219,14 +232,18 @@ public final class Rules {
     private void check(int valueBytes, long[] references) {
         limit("a value's size in bytes", valueBytes, caps.valueBytes());
         sizeBytes += valueBytes;
-        requireFew(touched.use(references));
+        requireFew(references, false);
         // Each look-up fetches an entry, which stays in memory.
         for (int i = 0; i < references.length && breach == null; i++) {
             use(references[i]);
         }
     }
 
-    private void requireFew(boolean areFew) {
+    private void requireFew(long[] references, boolean areSent) {
+        mentions += references.length;
+        boolean areFew = touched == null
+                ? mentions <= caps.turnReferences()
+                : touched.add(references, areSent, made, caps.turnReferences());
         if (!areFew && breach == null) {
             breach = Errors.tooManyReferences(caps.turnReferences());
         }
@@ -246,7 +263,9 @@ public final class Rules {
     }
 
     private void touch(long object) {
-        boolean isNew = Names.kind(object) == Names.Kind.OBJECT && made.contains(object) && !roots.contains(object);
+        boolean isNew = Names.kind(object) == Names.Kind.OBJECT
+                && made.contains(object)
+                && (roots == null || !roots.contains(object));
         require(object == actor.object() || isNew, "is neither this turn's object nor a new one", object);
     }
 
