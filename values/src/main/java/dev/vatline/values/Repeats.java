@@ -33,11 +33,11 @@ public final class Repeats {
 
     private record Written(Object value, int offset) {}
 
-    private final List<Written> first = new ArrayList<>();
+    private final List<Written> first = new ArrayList<>(2);
     private @Nullable Map<Object, Integer> others;
     private final List<List<Integer>> pairs = new ArrayList<>();
     private int mutableCount;
-    private final List<Object> containers = new ArrayList<>();
+    private final List<Object> containers = new ArrayList<>(2);
     private final List<Object> mayBeViews = new ArrayList<>();
 
     /** Whether it is an array, or one of the JDK's collections that can be changed, and whose class is not only for views. */

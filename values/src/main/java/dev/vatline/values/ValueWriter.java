@@ -40,7 +40,7 @@ public final class ValueWriter {
 
     private final Scope scope;
     private final CborWriter out;
-    private final NameIndex references = new NameIndex();
+    private @Nullable NameIndex references;
     private int depth;
     private int itemCount;
     private @Nullable KeptComponents kept;
@@ -61,7 +61,7 @@ public final class ValueWriter {
         spare[0] = null;
         ValueWriter writer = new ValueWriter(scope, out);
         content.accept(writer);
-        Value value = new Value(out.finish(), writer.references.finish());
+        Value value = new Value(out.finish(), writer.references == null ? Value.EMPTY.references() : writer.references.finish());
         spare[0] = out;
         if (value.sizeBytes() > Limits.VALUE_BYTES) {
             throw Cbor.tooLarge();
@@ -145,7 +145,7 @@ public final class ValueWriter {
         in.next();
         in.copy(
                 out,
-                index -> references.add(field.value().references()[(int) index]),
+                index -> indexOf(field.value().references()[(int) index]),
                 field.shared()::containsKey,
                 offset -> writeShared(Objects.requireNonNull(field.shared().get(offset))));
         if (kept != null && !field.shared().isEmpty()) {
@@ -186,7 +186,7 @@ public final class ValueWriter {
 
     /** Makes the value keep a name that its bytes do not mention. */
     public void keep(long name) {
-        references.add(name);
+        var _ = indexOf(name);
     }
 
     @SuppressWarnings("IfChainToSwitch")
@@ -364,8 +364,10 @@ public final class ValueWriter {
     }
 
     private void reference(NameHandle handle) {
-        out.reference(references.add(scope.mention(handle)));
-    }
+        out.reference(indexOf(scope.mention(handle))); }
+
+private int indexOf(long name) { references = references == null ? new NameIndex() : references;
+return references.add(name); }
 
     private void count() {
         if (++itemCount > Cbor.MAX_ITEMS) {

@@ -29,6 +29,11 @@ public interface Surroundings {
         return true;
     }
 
+    /** Whether all of a program's vats are known to be {@linkplain #isReady ready}, so that none need be asked about. */
+    default boolean hasLoaded(String program) {
+        return false;
+    }
+
     /**
      * The message that asks a host to move a vat for the sake of balance, or null if there is none.
      *

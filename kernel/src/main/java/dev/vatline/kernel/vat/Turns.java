@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a program's turns: one message to one object, and then all of its effects or none. */
 public final class Turns {
+
     private final Store store;
     private final Caps caps;
     private final Programs programs;
@@ -93,7 +94,7 @@ public final class Turns {
         if (!protocol.homes.versionOf(vat.id).isEmpty()) {
             reviewVersion(vat);
         }
-        return !runsAProgram(vat) || surroundings.isReady(outsideTurn(vat));
+        return !runsAProgram(vat) || surroundings.hasLoaded(vat.program) || surroundings.isReady(outsideTurn(vat));
     }
 
     private void reviewVersion(Vat vat) {
@@ -269,9 +270,9 @@ public final class Turns {
         private final boolean isContinuation;
         private final byte @Nullable [] grant;
         private final long firstSerial = store.nextSerial();
-        private final List<Long> seenFailures = new ArrayList<>();
+        private @Nullable List<Long> seenFailures;
         private Set<Long> listedRoots = Set.of();
-        private Runnable whenSaved = () -> {};
+        private @Nullable Runnable whenSaved;
         private long pardonedMillis;
         private long stepId = Names.NONE;
         private long lastAwaited = Names.NONE;
@@ -301,7 +302,7 @@ public final class Turns {
             }
             observer.turnEnded(this, outcome);
             if (breach == null && !turn.isParked()) {
-                if (!seenFailures.isEmpty()) {
+                if (seenFailures != null) {
                     whenSaved(() -> noteLooks(turn));
                 }
                 if (standIns != null) {
@@ -344,7 +345,7 @@ public final class Turns {
                             && turn.acts().isEmpty()
                     ? failure
                     : null;
-            for (long promise : seenFailures) {
+            for (long promise : Objects.requireNonNull(seenFailures)) {
                 Entry entry = protocol.clists.edit(vat.id, promise);
                 if (entry != null
                         && entry.outcome() instanceof Outcome.Failure seen
@@ -364,7 +365,7 @@ public final class Turns {
             boolean mayWait = !Names.isHost(object()) && !turn.isParked();
             boolean awaitsTime = mayWait && hasReadTime && timeWaits.startIfInDoubt(vat, turn);
             if (!awaitsTime && !(mayWait && HeldTurn.isNeeded(turn, store.partBytes()))) {
-                whenSaved.run();
+                noteSaved();
                 return turn.isParked();
             }
             message = Value.EMPTY;
@@ -377,9 +378,15 @@ public final class Turns {
         private boolean approve(Turn held) {
             boolean isStillLawful = breachBy(held) == null;
             if (isStillLawful) {
-                whenSaved.run();
+                noteSaved();
             }
             return isStillLawful;
+        }
+
+        private void noteSaved() {
+            if (whenSaved != null) {
+                whenSaved.run();
+            }
         }
 
         private Value load(Value value) {
@@ -394,10 +401,12 @@ public final class Turns {
         @Override
         public void whenSaved(Runnable action) {
             Runnable earlier = whenSaved;
-            whenSaved = () -> {
-                earlier.run();
-                action.run();
-            };
+            whenSaved = earlier == null
+                    ? action
+                    : () -> {
+                        earlier.run();
+                        action.run();
+                    };
         }
 
         @Override
@@ -491,6 +500,7 @@ public final class Turns {
         public @Nullable Outcome outcome(long promise) {
             Entry entry = protocol.clists.peek(vat.id, promise);
             if (entry != null && entry.isUnseenFailure()) {
+                seenFailures = seenFailures == null ? new ArrayList<>() : seenFailures;
                 seenFailures.add(promise);
             }
             Outcome outcome = entry == null ? null : entry.outcome();

@@ -137,6 +137,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public boolean hasLoaded(String program) {
+        return installed.containsKey(program);
+    }
+
+    @Override
     public String versionOf(Delivery vat) {
         try {
             return isBehind(vat) ? vat.earlierVersion() : installation(vat).current();

@@ -50,10 +50,10 @@ public final class TurnScope implements Scope {
     private final List<Act> acts = new ArrayList<>(4);
     private long actBytes;
     private @Nullable LiveObject own;
-    private final List<LiveObject> made = new ArrayList<>();
+    private List<LiveObject> made = List.of();
     private @Nullable IdentityHashMap<Durable<?>, LiveObject> madeByInstance;
-    private final List<RowTable<?, ?>> changedTables = new ArrayList<>();
-    private final List<Step> steps = new ArrayList<>();
+    private List<RowTable<?, ?>> changedTables = List.of();
+    private List<Step> steps = List.of();
     private String method = "";
     private boolean isOver;
     private @Nullable RowCopies copies;
@@ -335,7 +335,7 @@ public final class TurnScope implements Scope {
             live = new LiveObject(delivery().fresh(Names.Kind.OBJECT), ObjectType.of(object.getClass()), null);
             live.bind(object);
             add(new Act.MakeObject(live.name()), 0);
-            made.add(live);
+            made = with(made, live);
             if (madeByInstance == null) {
                 madeByInstance = new IdentityHashMap<>();
             }
@@ -352,7 +352,7 @@ public final class TurnScope implements Scope {
     void changed(RowTable<?, ?> table, Durable<?> owner) {
         var _ = delivery();
         live(owner);
-        changedTables.add(table);
+        changedTables = with(changedTables, table);
     }
 
     RowCopies copies() {
@@ -377,7 +377,7 @@ public final class TurnScope implements Scope {
     }
 
     void addStep(Step step) {
-        steps.add(step);
+        steps = with(steps, step);
     }
 
     /** Saves the turn's object, and those that it made. Saving one can bring in more. A host has no state. */
@@ -463,6 +463,13 @@ public final class TurnScope implements Scope {
         if (!losses.isEmpty()) {
             throw unfit(losses.describe());
         }
+    }
+
+    /** Most of a turn's lists stay empty, so each is made at its first item. */
+    private static <T> List<T> with(List<T> list, T item) {
+        List<T> grown = list.isEmpty() ? new ArrayList<>(2) : list;
+        grown.add(item);
+        return grown;
     }
 
     private Stream<LiveObject> objects() {
