@@ -50,6 +50,9 @@ public final class Meter {
 
     private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
+    /** Those that have run turns, by their threads' ids. Each of a program's methods asks for its meter, and this is quicker. */
+    private static final @Nullable Meter[] BY_THREAD = new Meter[256];
+
     /** Ends a turn that passed a limit. */
     public static final class TurnAborted extends Error {
         final String reason;
@@ -102,13 +105,19 @@ public final class Meter {
     private Meter() {}
 
     public static Meter current() {
-        return CURRENT.get();
+        Meter known = BY_THREAD[indexOfThread()];
+        return known != null && known.thread.equals(Thread.currentThread()) ? known : CURRENT.get();
+    }
+
+    private static int indexOfThread() {
+        return (int) Thread.currentThread().threadId() & (BY_THREAD.length - 1);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only its own thread writes it.
     void start(TurnBudget allowed) {
         if (turn == 0) {
             Watchdog.watch(new Watch(thread, this));
+            BY_THREAD[indexOfThread()] = this;
         }
         stepsAtCheck = STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
