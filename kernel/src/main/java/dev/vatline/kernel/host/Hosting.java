@@ -81,7 +81,7 @@ public final class Hosting {
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
-        meters = new VatMeters(vats);
+        meters = new VatMeters(vats, agenda);
         heap = new Heap(store, settings, moves, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, moves, continuations, protocol);

@@ -43,6 +43,12 @@ public final class Agenda {
 
     /** One flow's tasks: those that have rows, and then those that have come since the last seal. */
     public static final class Lane extends FairQueue.Flow {
+        /** What its vat has used in one period of metering. These are here because each slice touches its lane anyway. */
+        public long calls;
+
+        public long nanos;
+        public int period;
+
         private long head;
         private long tail;
 
@@ -91,6 +97,11 @@ public final class Agenda {
     /** Whose work is being done. */
     public long flow() {
         return flow;
+    }
+
+    /** That of the task which was taken. */
+    public Lane serving() {
+        return lanes.serving();
     }
 
     /** Says whose work follows, when that is not a task. */

@@ -38,10 +38,8 @@ public final class Vat {
     /** Set by a turn that ends its slice. It is not stored. */
     public long pauseMillis;
 
-    // These save searches, and are not stored.
+    /** Saves a search, and is not stored. */
     Agenda.@Nullable Lane lane;
-    VatMeters.@Nullable Meter meter;
-    int meterPeriod;
 
     /** What it may write before {@link QuotaCheck} weighs it again. It is not stored. */
     long allowanceBytes;

@@ -4,10 +4,12 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.store.Agenda;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +23,14 @@ public final class VatMeters {
     /** Vats past this many in one period are not measured in it. A busy vat is among the first. */
     private static final int MOST_VATS = 50_000;
 
-    private static final Meter IDLE = new Meter();
+    private static final Meter IDLE = new Meter(0, 0);
 
     /** One vat's counts in one period. */
-    static final class Meter {
-        private long calls;
-        private long nanos;
-    }
+    private record Meter(long calls, long nanos) {}
 
     private final Vats vats;
-    private Map<Long, Meter> present = new HashMap<>();
+    private final Agenda agenda;
+    private Map<Long, Agenda.Lane> present = new HashMap<>();
     private Map<Long, Meter> earlier = Map.of();
     private boolean hasStarted;
     private long earlierSinceMillis;
@@ -39,12 +39,13 @@ public final class VatMeters {
     private int period;
 
     /** That of the vat which is having a slice. */
-    private @Nullable Meter running;
+    private Agenda.@Nullable Lane running;
 
     private long totalNanos;
     private long totalSteps;
 
-    public VatMeters(Vats vats) {
+    public VatMeters(Vats vats, Agenda agenda) {
+        this.agenda = agenda;
         this.vats = vats;
     }
 
@@ -52,7 +53,9 @@ public final class VatMeters {
         nowMillis = steadyMillis;
         if (!hasStarted || nowMillis - presentSinceMillis >= PERIOD_MILLIS) {
             boolean isRecent = hasStarted && nowMillis - presentSinceMillis < 2 * PERIOD_MILLIS;
-            earlier = isRecent ? present : Map.of();
+            earlier = isRecent
+                    ? present.keySet().stream().collect(Collectors.toMap(vat -> vat, this::presentOf))
+                    : Map.of();
             earlierSinceMillis = isRecent ? presentSinceMillis : nowMillis - (hasStarted ? PERIOD_MILLIS : 0);
             present = new HashMap<>();
             period++;
@@ -63,13 +66,18 @@ public final class VatMeters {
 
     /** Comes before a vat's slice. */
     public void start(Vat vat) {
-        if (vat.meter == null || vat.meterPeriod != period) {
-            vat.meterPeriod = period;
-            vat.meter = present.size() < MOST_VATS
-                    ? present.computeIfAbsent(vat.id, _ -> new Meter())
-                    : present.getOrDefault(vat.id, new Meter());
+        Agenda.Lane lane = agenda.serving();
+        if (lane.period != period) {
+            // The vat may have had another lane in this period.
+            Meter before = presentOf(vat.id);
+            lane.period = period;
+            lane.calls = before.calls;
+            lane.nanos = before.nanos;
+            if (present.size() < MOST_VATS || present.containsKey(vat.id)) {
+                present.put(vat.id, lane);
+            }
         }
-        running = vat.meter;
+        running = lane;
     }
 
     /** Follows each task, and charges its vat if it was a slice. */
@@ -122,8 +130,13 @@ public final class VatMeters {
 
     public VatLoad of(long vat, String name) {
         Meter first = earlier.getOrDefault(vat, IDLE);
-        Meter second = present.getOrDefault(vat, IDLE);
+        Meter second = presentOf(vat);
         return new VatLoad(
                 vat, name, first.calls + second.calls, first.nanos + second.nanos, nowMillis - earlierSinceMillis);
+    }
+
+    private Meter presentOf(long vat) {
+        Agenda.Lane lane = present.get(vat);
+        return lane == null ? IDLE : new Meter(lane.calls, lane.nanos);
     }
 }
