@@ -162,8 +162,9 @@ public final class Encoder {
     }
 
     public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
-        number(items.size());
-        if (!items.isEmpty()) {
+        int length = items.size();
+        number(length);
+        if (length > 0) {
             for (T item : items) {
                 writer.accept(item, this);
             }

@@ -169,10 +169,9 @@ public final class RemoteType {
 
     /** Throws a {@link ValueException} if the message is no call that this interface has. */
     public Call read(Value message, Scope scope) {
-        return ValueReader.read(message, scope, in -> {
-            in.startList();
-            return read(in);
-        });
+        ValueReader in = ValueReader.open(message, scope);
+        in.startList();
+        return read(in);
     }
 
     /** Reads the rest of a list as a method's name and its arguments. */

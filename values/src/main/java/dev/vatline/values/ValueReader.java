@@ -33,9 +33,14 @@ public final class ValueReader {
     /** What {@code content} reads from a value. Any fault in the bytes is a {@link ValueException}. */
     public static <T extends @Nullable Object> T read(
             Value value, @Nullable Scope scope, Function<ValueReader, T> content) {
+        return content.apply(open(value, scope));
+    }
+
+    /** A reader that stands at the start of a value. Turns use this, since a call through a function that so many share is slow. */
+    public static ValueReader open(Value value, @Nullable Scope scope) {
         ValueReader reader = new ValueReader(new CborReader(value.bytes()), value.references(), scope);
         reader.in.next();
-        return content.apply(reader);
+        return reader;
     }
 
     /** As above, for content that asks for no handle. */

@@ -40,6 +40,7 @@ public final class ValueWriter {
 
     private final Scope scope;
     private final CborWriter out;
+    private final @Nullable CborWriter[] spare;
     private @Nullable NameIndex references;
     private int depth;
     private int itemCount;
@@ -49,19 +50,30 @@ public final class ValueWriter {
     private boolean isCall;
     private @Nullable Repeats repeats;
 
-    private ValueWriter(Scope scope, CborWriter out) {
+    private ValueWriter(Scope scope, CborWriter out, @Nullable CborWriter[] spare) {
+        this.spare = spare;
         this.scope = scope;
         this.out = out;
     }
 
     /** The value that {@code content} writes. */
     public static Value write(Scope scope, Consumer<ValueWriter> content) {
+        ValueWriter writer = start(scope);
+        content.accept(writer);
+        return writer.finish();
+    }
+
+    /** Starts a value, which {@link #finish} returns. */
+    public static ValueWriter start(Scope scope) {
         @Nullable CborWriter[] spare = SPARE.get();
         CborWriter out = spare[0] == null ? new CborWriter() : spare[0];
         spare[0] = null;
-        ValueWriter writer = new ValueWriter(scope, out);
-        content.accept(writer);
-        Value value = new Value(out.finish(), writer.references == null ? Value.EMPTY.references() : writer.references.finish());
+        return new ValueWriter(scope, out, spare);
+    }
+
+    /** The writer must not be used after this. */
+    public Value finish() {
+        Value value = new Value(out.finish(), references == null ? Value.EMPTY.references() : references.finish());
         spare[0] = out;
         if (value.sizeBytes() > Limits.VALUE_BYTES) {
             throw Cbor.tooLarge();
@@ -364,10 +376,13 @@ public final class ValueWriter {
     }
 
     private void reference(NameHandle handle) {
-        out.reference(indexOf(scope.mention(handle))); }
+        out.reference(indexOf(scope.mention(handle)));
+    }
 
-private int indexOf(long name) { references = references == null ? new NameIndex() : references;
-return references.add(name); }
+    private int indexOf(long name) {
+        references = references == null ? new NameIndex() : references;
+        return references.add(name);
+    }
 
     private void count() {
         if (++itemCount > Cbor.MAX_ITEMS) {

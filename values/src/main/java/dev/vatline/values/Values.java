@@ -13,11 +13,11 @@ public final class Values {
 
     /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
     public static Value encode(@Nullable Object object, Scope scope) {
-        return ValueWriter.write(scope, out -> {
-            out.expectSent();
-            scope.prepareResult(out);
-            out.value(object);
-        });
+        ValueWriter out = ValueWriter.start(scope);
+        out.expectSent();
+        scope.prepareResult(out);
+        out.value(object);
+        return out.finish();
     }
 
     public static @Nullable Object decode(Value value, Type type, Scope scope) {
@@ -33,21 +33,20 @@ public final class Values {
         if (value.bytes().length == 0) {
             return shape.ofNull();
         }
-        return ValueReader.read(value, scope, in -> {
-            in.onUnknown(unknown);
-            if (unknown instanceof KeptComponents) {
-                in.expectSaved();
-            }
-            return in.value(shape);
-        });
+        ValueReader in = ValueReader.open(value, scope);
+        in.onUnknown(unknown);
+        if (unknown instanceof KeptComponents) {
+            in.expectSaved();
+        }
+        return in.value(shape);
     }
 
     /** A message: a list of the method's name and its arguments. */
     public static Value message(String method, List<?> arguments, Scope scope) {
-        return ValueWriter.write(scope, out -> {
-            out.expectCall();
-            writeMessage(method, arguments, out);
-        });
+        ValueWriter out = ValueWriter.start(scope);
+        out.expectCall();
+        writeMessage(method, arguments, out);
+        return out.finish();
     }
 
     /** A message for a constructor, whose parameters its sender does not know. */
@@ -59,7 +58,9 @@ public final class Values {
         out.expectSent();
         out.startList(1 + arguments.size());
         out.value(method);
-        arguments.forEach(out::value);
+        for (int i = 0; i < arguments.size(); i++) {
+            out.value(arguments.get(i));
+        }
         out.endList();
     }
 

@@ -59,34 +59,33 @@ public final class SavedState {
         for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
             RowTable.requireOwn(object.instance(), table, values[next++], scope);
         }
-        @Nullable Repeats[] noted = new Repeats[1];
-        Value state = ValueWriter.write(scope, out -> {
-            int version = scope.adopter() == null ? VERSION : ADOPTED_VERSION;
-            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), version, out);
-            out.restore(scope.kept());
-            out.keepSharing();
-            out.startFields(object.type().form());
-            for (int i = 0; i < shapes.length; i++) {
-                try {
-                    out.field(object.type().slotNames(), i, values[i]);
-                    RoundTrip.require(values[i], shapes[i]);
-                } catch (ValueException error) {
-                    throw error.in(
-                            place(object.type(), object.type().slotsInOrder()[i].name()));
-                }
+        ValueWriter out = ValueWriter.start(scope);
+        int version = scope.adopter() == null ? VERSION : ADOPTED_VERSION;
+        writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), version, out);
+        out.restore(scope.kept());
+        out.keepSharing();
+        out.startFields(object.type().form());
+        for (int i = 0; i < shapes.length; i++) {
+            try {
+                out.field(object.type().slotNames(), i, values[i]);
+                RoundTrip.require(values[i], shapes[i]);
+            } catch (ValueException error) {
+                throw error.in(
+                        place(object.type(), object.type().slotsInOrder()[i].name()));
             }
-            for (int i = 0; i < object.unknownFields().size(); i++) {
-                out.field(object.unknownFields().get(i));
-            }
-            noted[0] = out.noted();
-            out.endFields();
-            out.appendRepeats();
-            out.endList();
-        });
+        }
+        for (int i = 0; i < object.unknownFields().size(); i++) {
+            out.field(object.unknownFields().get(i));
+        }
+        Repeats written = out.noted();
+        out.endFields();
+        out.appendRepeats();
+        out.endList();
+        Value state = out.finish();
         if (isShared(state)) {
             var _ = fieldsIn(state, object.type(), scope);
         }
-        Repeats written = noted[0];
+
         if (written != null) {
             LiveViews.requireNone(object, written, () -> readBack(state, object.type(), scope));
         }
@@ -96,13 +95,11 @@ public final class SavedState {
     /** The collections in the fields, as reading them makes them. */
     private static Repeats readBack(Value state, ObjectType type, TurnScope scope) {
         List<@Nullable Object> values = fieldsIn(state, type, scope);
-        @Nullable Repeats[] noted = new Repeats[1];
-        ValueWriter.write(scope, out -> {
-            out.keepSharing();
-            out.value(values);
-            noted[0] = out.noted();
-        });
-        return Objects.requireNonNull(noted[0]);
+        ValueWriter out = ValueWriter.start(scope);
+        out.keepSharing();
+        out.value(values);
+        var _ = out.finish();
+        return Objects.requireNonNull(out.noted());
     }
 
     /** Reads back what was just written. Throws unless fields that share an object have types that let them share it again. */
@@ -148,27 +145,24 @@ public final class SavedState {
     }
 
     static LiveObject read(Value state, long name, Code code, TurnScope scope) {
-        return ValueReader.read(state, scope, in -> {
-            in.startList();
-            if (!(in.nextValue(Scalar.INT) instanceof Integer version)
-                    || version < VERSION
-                    || version > ADOPTED_VERSION) {
-                throw ValueException.unsupported("the object was saved by a newer version of Vatline");
-            }
-            AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
-            in.nextItem();
-            ObjectType type = unchecked == null
-                    ? code.typeAt(in)
-                    : ObjectType.of(code.durableClass(unchecked.savedNames().getOrDefault(in.text(), in.text())));
-            LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
-            if (in.nextItem() && !in.isNull()) {
+        ValueReader in = ValueReader.open(state, scope);
+        in.startList();
+        if (!(in.nextValue(Scalar.INT) instanceof Integer version) || version < VERSION || version > ADOPTED_VERSION) {
+            throw ValueException.unsupported("the object was saved by a newer version of Vatline");
+        }
+        AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
+        in.nextItem();
+        ObjectType type = unchecked == null
+                ? code.typeAt(in)
+                : ObjectType.of(code.durableClass(unchecked.savedNames().getOrDefault(in.text(), in.text())));
+        LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
+        if (in.nextItem() && !in.isNull()) {
 
-                in.onUnknown(scope.kept());
-                in.share(sharedIn(state));
-                SavedFields.read(in, object, unchecked, scope);
-            }
-            return object;
-        });
+            in.onUnknown(scope.kept());
+            in.share(sharedIn(state));
+            SavedFields.read(in, object, unchecked, scope);
+        }
+        return object;
     }
 
     @SuppressWarnings("unchecked")

@@ -198,11 +198,10 @@ public final class TurnRunner {
             if (steps == null) {
                 throw ValueException.unsupported(object.type().savedName() + " no longer has steps");
             }
-            return ValueReader.read(delivery.message(), scope, in -> {
-                in.expectSaved();
-                in.startList();
-                return steps.read(in);
-            });
+            ValueReader in = ValueReader.open(delivery.message(), scope);
+            in.expectSaved();
+            in.startList();
+            return steps.read(in);
         }
         RemoteType exported = object.exported();
         progress = Progress.CALL_UNREADABLE;
