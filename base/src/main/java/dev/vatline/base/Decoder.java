@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,23 +183,6 @@ public final class Decoder {
         int length = length();
         offset += length;
         return length;
-    }
-
-    /** Passes over bytes that have no length before them. */
-    public Decoder skip(int length) {
-        offset += within(length);
-        return this;
-    }
-
-    /** The bytes that {@code test} reads, if it passes. Otherwise null, and they are still to be read. */
-    public byte @Nullable [] rawIf(Predicate<Decoder> test) {
-        int start = offset;
-        if (test.test(this)) {
-            spend((long) offset - start);
-            return Arrays.copyOfRange(buffer, start, offset);
-        }
-        offset = start;
-        return null;
     }
 
     /** How far into its array it has read. */

@@ -131,11 +131,7 @@ public sealed interface Copy {
     /** Reads the copies of a value, and checks that they leave out nothing that it or they mention. */
     static List<Copy> readCovering(long[] references, Decoder in) {
         List<Copy> copies = in.list(Copy::read);
-        boolean isOneObject = references.length == 1
-                && copies.size() == 1
-                && copies.getFirst() instanceof OfObject only
-                && only.name == references[0];
-        if (isOneObject || (references.length == 0 && copies.isEmpty())) {
+        if (references.length == 0 && copies.isEmpty()) {
             return copies;
         }
         Set<Long> missing = new HashSet<>();

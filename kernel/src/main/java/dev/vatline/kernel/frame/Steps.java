@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +12,8 @@ public final class Steps {
     /** Each hop carries the rest of its chain, so a longer one is sent as several, each to the result of the last. */
     public static final int MOST_MESSAGES = 64;
 
-    /** The length of a shorter message takes one byte. */
-    private static final int LONG_MESSAGE_BYTES = 128;
-
-    /** Beside such a message, if it has no references: its length, and two empty lists. */
-    private static final int PLAIN_OVERHEAD_BYTES = 3;
-
     private final Parcel first;
-
-    /** The rest as it came, if all its messages are short and have no references. Most kernels only pass those on. */
-    private final byte @Nullable [] plainRest;
-
-    private @Nullable Steps rest;
+    private final @Nullable Steps rest;
     private final int length;
     private final long sizeBytes;
     private final boolean hasTickets;
@@ -32,18 +21,9 @@ public final class Steps {
     private Steps(Parcel first, @Nullable Steps rest) {
         this.first = first;
         this.rest = rest;
-        this.plainRest = null;
         this.length = rest == null ? 1 : rest.length + 1;
         this.sizeBytes = first.sizeBytes() + (rest == null ? 0 : rest.sizeBytes);
         this.hasTickets = Copy.hasTickets(first.copies()) || (rest != null && rest.hasTickets);
-    }
-
-    private Steps(Parcel first, byte[] plainRest, int length) {
-        this.first = first;
-        this.plainRest = plainRest;
-        this.length = length;
-        this.sizeBytes = first.sizeBytes() + plainRest.length + (length - 1L) * (Long.BYTES - PLAIN_OVERHEAD_BYTES);
-        this.hasTickets = Copy.hasTickets(first.copies());
     }
 
     /** The chain of one or more messages. */
@@ -60,10 +40,6 @@ public final class Steps {
     }
 
     public @Nullable Steps rest() {
-        if (rest == null && plainRest != null && length > 1) {
-            Decoder in = new Decoder(plainRest);
-            rest = new Steps(Parcel.read(in), Arrays.copyOfRange(plainRest, in.offset(), plainRest.length), length - 1);
-        }
         return rest;
     }
 
@@ -82,7 +58,7 @@ public final class Steps {
 
     public List<Parcel> toList() {
         List<Parcel> parcels = new ArrayList<>(length);
-        for (Steps steps = this; steps != null; steps = steps.rest()) {
+        for (Steps steps = this; steps != null; steps = steps.rest) {
             parcels.add(steps.first);
         }
         return parcels;
@@ -92,40 +68,14 @@ public final class Steps {
         out.number(length);
         for (Steps steps = this; steps != null; steps = steps.rest) {
             steps.first.write(out);
-            if (steps.plainRest != null) {
-                out.raw(steps.plainRest, 0, steps.plainRest.length);
-                return;
-            }
         }
     }
 
     public static Steps read(Decoder in) {
-        int length = in.count();
-        if (length == 0) {
+        List<Parcel> parcels = in.list(Parcel::read);
+        if (parcels.isEmpty()) {
             throw new MalformedException("a call has no message");
         }
-        Parcel first = Parcel.read(in);
-        if (length == 1) {
-            return new Steps(first, null);
-        }
-        byte[] plainRest = in.rawIf(rest -> skipsPlain(length - 1, rest));
-        if (plainRest != null) {
-            return new Steps(first, plainRest, length);
-        }
-        List<Parcel> parcels = new ArrayList<>(List.of(first));
-        while (parcels.size() < length) {
-            parcels.add(Parcel.read(in));
-        }
         return of(parcels);
-    }
-
-    private static boolean skipsPlain(int messages, Decoder in) {
-        for (int left = messages; left > 0; left--) {
-            int length = in.tag();
-            if (length >= LONG_MESSAGE_BYTES || in.skip(length).tag() != 0 || in.tag() != 0) {
-                return false;
-            }
-        }
-        return true;
     }
 }
