@@ -50,6 +50,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aConvoyDoesNotHaltInAPlaceThatACycleHasBroken() {
+        passed(Plan.of(8_401_875));
+    }
+
+    @Test
     void noCallOrResolutionTakesAHiddenRoundTrip() {
         List<Punctuality.Report> reports = LongStream.range(0, SEEDS / 4)
                 .parallel()

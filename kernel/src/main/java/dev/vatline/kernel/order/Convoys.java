@@ -72,8 +72,12 @@ public record Convoys(Store store, int mostMessages) {
         return mostMessages * HOP_MILLIS;
     }
 
+    /** No call follows a convoy from a place that has since been broken as part of a cycle. */
     private boolean wouldJoin(Place place, Call call) {
-        return place.convoy != NONE && store.timeMillis() - place.sinceMillis < haltMillis() && !mayBeInRing(call);
+        return place.convoy != NONE
+                && place.forwarder != null
+                && store.timeMillis() - place.sinceMillis < haltMillis()
+                && !mayBeInRing(call);
     }
 
     /**
