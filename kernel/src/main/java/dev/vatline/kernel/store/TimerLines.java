@@ -108,13 +108,15 @@ public final class TimerLines {
     public List<Timer> ring(Alarms.Alarm alarm, long lastMillis) {
         long vat = alarm.vat();
         Line line = Objects.requireNonNull(lines.edit(vat, 0));
-        byte[] end = Key.toBytes(Space.LINED_TIMERS, vat + 1, 0);
-        List<Timer> first = store.rows().keys(line.from.key(vat), end, TIMERS_AT_ONCE + 1).stream()
-                .map(Timer::of)
-                .toList();
+
         // Any other alarm for this very instant may be an earlier timer of the same vat.
         long rungMillis = Math.min(line.alarmMillis, alarms.dueMillis() - 1);
         long untilMillis = Math.min(lastMillis, rungMillis);
+        // Usually only one is due.
+        List<Timer> two = first(vat, line, 2);
+        List<Timer> first = two.size() < 2 || two.getLast().deadlineMillis > untilMillis
+                ? two
+                : first(vat, line, TIMERS_AT_ONCE + 1);
         List<Timer> due = first.stream()
                 .limit(TIMERS_AT_ONCE)
                 .filter(timer -> timer.deadlineMillis <= untilMillis)
@@ -136,6 +138,13 @@ public final class TimerLines {
         if (line != null) {
             setAlarm(vat, line, line.from.deadlineMillis);
         }
+    }
+
+    private List<Timer> first(long vat, Line line, int limit) {
+        byte[] end = Key.toBytes(Space.LINED_TIMERS, vat + 1, 0);
+        return store.rows().keys(line.from.key(vat), end, limit).stream()
+                .map(Timer::of)
+                .toList();
     }
 
     private void delete(long vat, Timer timer) {
