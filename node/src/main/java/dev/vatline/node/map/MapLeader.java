@@ -62,6 +62,7 @@ public final class MapLeader {
     private final List<Seat> settled = new ArrayList<>();
     private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
+    private final PlanningPace pace = new PlanningPace();
     private final VatBalancer vats = new VatBalancer(measurements);
     private final List<ListedMove> vatMoves = new ArrayList<>();
     private final MoveLog moveLog;
@@ -263,6 +264,9 @@ public final class MapLeader {
         records.commit();
         proveIfPossible();
         if (leadership.isBacklogged() || !roll.isComplete(latest.map())) {
+            return;
+        }
+        if (!pace.takeTurn(latest.map(), loop.steadyMillis()) && settled.isEmpty() && vatMoves.isEmpty()) {
             return;
         }
         CharterDraft draft = new CharterDraft(latest);
