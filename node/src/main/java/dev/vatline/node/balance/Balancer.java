@@ -110,7 +110,7 @@ public final class Balancer {
     private Stream<Shift> shifts(Seat seat, Slot source) {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != Charter.KEEPERS;
-        boolean isPressing = leads || table.slowness(from) > 1 || table.load(source) > HOT * table.mean(source);
+        boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
         boolean mayCopy = leads || table.slowness(from) == 1 || table.hasStayedSlow(from);
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))

@@ -142,7 +142,12 @@ public final class LoadTable {
     }
 
     boolean isOverloaded(Slot slot) {
-        return load(slot) - row(slot.node).excused[slot.loop] > OVERLOADED * mean(slot) + LEAST_WORK;
+        return sureLoad(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+    }
+
+    /** Its load, without the part that may only show how machines differ. */
+    double sureLoad(Slot slot) {
+        return load(slot) - row(slot.node).excused[slot.loop];
     }
 
     /** A slow node is also charged for the time that it is not there, since each call waits for that however few there are. */

@@ -160,6 +160,16 @@ class PlacementByLoadTest {
         assertThat(cluster.run(300)).isEmpty();
     }
 
+    /** As when some machines of a region take longer than others to compile their code. */
+    @Test
+    void noFollowerIsCopiedFromANodeThatOnlyTakesLongerOverTheSameTurns() {
+        ModelCluster cluster = new ModelCluster(USUAL, 20, 1);
+        cluster.work = _ -> 0.18;
+        cluster.unseenFactor = node -> node % 20 == 5 || node % 20 == 6 ? 2.1 : 1;
+
+        assertThat(cluster.run(120)).isEmpty();
+    }
+
     @Test
     void afterGrowthAndADrainTheKernelsWithWorkAreSpread() throws Exception {
         ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
