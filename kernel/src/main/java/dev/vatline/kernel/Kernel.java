@@ -84,7 +84,7 @@ public interface Kernel {
     /** Whether something is waiting for a commit, or has waited long enough for one to ride on. */
     boolean shouldSeal();
 
-    /** The round trip to the nearest kernel that waits for the next seal. It is zero if a client does, or no kernel. */
+    /** The round trip to the nearest kernel that waits for the next seal. It is zero if a client or a chain does, or no kernel. */
     long nearestWaiterMillis();
 
     /** Whether so much has changed that no more work is done until the next seal. */

@@ -72,6 +72,9 @@ public record Relay(
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
         store.noteBytes(Pruning.excessBytes(draft.via));
+        if (steps.length() > 1 || draft.lineage.call() != Names.NONE) {
+            links.noteChain(draft.through.home);
+        }
 
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE

@@ -137,6 +137,13 @@ public final class Links {
         }
     }
 
+    /** Notes that a step of a chain has been posted. A wait would add up over its hops, so its receiver counts as near. */
+    public void noteChain(int receiver) {
+        if (receiver != self) {
+            nearestDueMillis = 0;
+        }
+    }
+
     /** The next frame that this kernel has sent to itself. It must go to the gate at once. */
     public @Nullable Envelope takeLocal() {
         return local.poll();

@@ -2,11 +2,18 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a busy node's commits and packets few. */
@@ -14,6 +21,17 @@ class PacketCountTest {
     private static final int EAST = 0;
     private static final int OTHER_EAST = 1;
     private static final int WEST = 3;
+
+    interface Hop extends Remote {
+        Hop to(Hop next);
+    }
+
+    static final class HopVat extends Durable<Void> implements Hop {
+        @Override
+        public Hop to(Hop next) {
+            return next;
+        }
+    }
 
     private final World world = World.plan().regions("east", "west").start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(EAST))
@@ -34,6 +52,33 @@ class PacketCountTest {
     void aLightlyLoadedKernelWaitsOnlyWithPacketsThatHaveFarToGo() {
         assertThat(commitsForCalls(WEST, 800)).isBetween(150L, 220L);
         assertThat(commitsForCalls(OTHER_EAST, 800)).isGreaterThan(500);
+    }
+
+    @Test
+    void aLightlyLoadedKernelDoesNotWaitWithAStepOfAChain() {
+        Hop east = client.await(
+                client.create("east", Hop.class, Blueprint.of(HopVat.class).onKernel(OTHER_EAST)));
+        Hop west = client.await(
+                client.create("west", Hop.class, Blueprint.of(HopVat.class).onKernel(WEST)));
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", WEST));
+        Supplier<Hop> chain = () -> west.to(east)
+                .to(west)
+                .to(east)
+                .to(west)
+                .to(east)
+                .to(west)
+                .to(east)
+                .to(east);
+        long[] calls = {0};
+
+        double quietMillis = meanMillis(chain, () -> {});
+        double loadedMillis = meanMillis(chain, () -> {
+            var _ = tally.count(++calls[0]);
+        });
+
+        assertThat(loadedMillis - quietMillis)
+                .as("four visits, each of which may meet a sync that is under way")
+                .isLessThan(5);
     }
 
     @Test
@@ -72,6 +117,21 @@ class PacketCountTest {
         }
         assertThat(client.await(last)).isEqualTo(number);
         return commits(kernel) - before;
+    }
+
+    /** Of the chains in the last two of three seconds, while {@code load} runs 800 times in each. */
+    private double meanMillis(Supplier<Hop> chain, Runnable load) {
+        List<CompletableFuture<Long>> nanos = new ArrayList<>();
+        for (int tick = 0; tick < 2_400; tick++) {
+            load.run();
+            if (tick > 800 && tick % 25 == 0) {
+                long startNanos = world.nowNanos();
+                nanos.add(client.future(client.together(chain)).thenApply(_ -> world.nowNanos() - startNanos));
+            }
+            world.run(Duration.ofSeconds(1).dividedBy(800));
+        }
+        world.run(Duration.ofSeconds(1));
+        return nanos.stream().mapToLong(CompletableFuture::resultNow).average().orElseThrow() / 1e6;
     }
 
     private long commits(int kernel) {
