@@ -163,3 +163,4 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156, and earlier series against the second and third releases |
 | [Scale](scale.md) | From 9 processes to 600 real machines |
 | [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |
+| [Six hundred machines](six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |
