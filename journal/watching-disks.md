@@ -13,3 +13,13 @@ Each check-in now carries the volume's free and total bytes, and the size of eac
 | Whole replicas move | Moving vats would help a kernel that has outgrown every disk. It is not built, so that takes `vats move`. |
 
 These were chosen by reasoning, and the thresholds were not tuned. `FillingDiskTest` has each rule, and the random runs' full disks now cause such moves too.
+
+## What a trial on real disks found
+
+Four nodes had 1 GiB each, and one disk was filled to its last byte under load. No call was lost, but three things went wrong.
+
+| What happened | Now |
+|---|---|
+| To even the counts, a kernel moved a healthy replica and kept the one on the full disk. That move waited for the full one, and kept it from leaving. | A kernel with a replica on a nearly full disk makes no optional move but that one's. |
+| The balancer gave a lead to the full disk's node, since it asked about room only for copies. | It asks for every shift. |
+| The full node kept the files of the replicas that had left, since it could not save the map. | A known issue. Deleting them first is unsafe: after a restart, the old map would bring them back empty. A file of reserved room would mend it, unless another program took the room first. |

@@ -115,12 +115,12 @@ public final class Balancer {
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
                 .filter(node -> table.slowness(from) > 1 || table.isKnown(node))
+                .filter(node -> table.room().allows(new Shift(seat, from, node)))
                 .toList();
         Stream<Integer> followers =
                 others.stream().filter(node -> leads && seat.replicas().contains(node));
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
-                .filter(node -> table.room().allows(new Shift(seat, from, node)))
                 .filter(node -> isPressing || replicasOn.getOrDefault(node, 0) < replicasOn.getOrDefault(from, 0))
                 .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));

@@ -50,6 +50,10 @@ public final class DiskRoom {
         if (!shift.copies()) {
             return isNearlyFull(shift.from()) || !isNearlyFull(shift.to());
         }
+        // A group makes one move at a time, and that waits for every replica. So the one that is running out of room goes first.
+        if (!isNearlyFull(shift.from()) && shift.seat().replicas().stream().anyMatch(this::isNearlyFull)) {
+            return false;
+        }
         return fitsWell(shift.seat(), shift.to()) || (isTight(shift.from()) && fits(shift.seat(), shift.to()));
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.access.Tokens;
@@ -99,6 +100,10 @@ final class ModelCluster {
 
     void amend(Amendment amendment) throws Amender.Objection {
         charter = Amender.amend(charter, amendment, roll);
+    }
+
+    void fillDisk(int node) {
+        measurements.add(node, new DiskReport(0, 100L << 30, List.of()));
     }
 
     /** Returns what was moved. */

@@ -72,6 +72,39 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void noLeadPassesToAFullDisk() {
+        for (int full : List.of(0, 2)) {
+            ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
+            cluster.work = _ -> 0.1;
+            cluster.fillDisk(full);
+            cluster.run(60);
+
+            cluster.stalledPercent.put(1, 75);
+
+            assertThat(cluster.run(9)).map(decision -> decision.shift().to()).containsExactly(2 - full);
+        }
+    }
+
+    /** A move waits for all its replicas, so one that kept the full disk's would never end. */
+    @Test
+    void aKernelLeavesAFullDiskBeforeItsOtherReplicasMove() {
+        for (int full = 0; full < 3; full++) {
+            ModelCluster cluster = new ModelCluster(USUAL, 4, 1);
+            cluster.down.add("eu-3");
+            cluster.run(60);
+            cluster.fillDisk(full);
+
+            cluster.down.clear();
+
+            assertThat(cluster.run(60))
+                    .filteredOn(decision -> decision.shift().copies())
+                    .flatMap(decision -> decision.shift().result().replicas())
+                    .isNotEmpty()
+                    .doesNotContain(full);
+        }
+    }
+
+    @Test
     void aSlowProcessorIsNotTakenForAHotKernel() {
         ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
         cluster.work = _ -> 0.1;

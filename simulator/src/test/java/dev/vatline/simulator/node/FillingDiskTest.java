@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -69,6 +70,17 @@ class FillingDiskTest {
         world.run(A_WHILE.multipliedBy(4));
 
         assertThat(List.of(replicasOn(0), replicasOn(4))).containsOnly(0L);
+    }
+
+    @Test
+    @ExpectedToFail("a node deletes a replica only after it has saved the map that moved it")
+    void aDiskWithNoRoomAtAllIsFreedOfReplicasThatHaveLeft() {
+        fill(50, nodes);
+        nodes.getFirst().fillDisk(true);
+        world.run(A_WHILE);
+
+        assertThat(replicasOn(0)).isZero();
+        assertThat(nodes.getFirst().disk().storage().groups()).isEmpty();
     }
 
     private void fill(int percent, List<SimulatedNode> some) {
