@@ -13,6 +13,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
+| Upgrades | A cluster that went from the second release to the third while a moved vat had a backlog [may still count it](bugs/backlog-left-behind-by-a-move.md). |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | `chaos --spread` | It restarts a node 6 s after a region froze, which is within the [17 s that need an operator](../docs/recovery.md#when-a-replica-waits), and then reports no recovery. That was seen in three runs of three on four cores, one of the third release. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |

@@ -82,6 +82,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A move of two replicas had no way back from another region](two-replicas-had-no-way-back.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](move-parks-a-first-release-set.md)
 - [A move ran timers out of order](move-reordered-timers.md)
+- [A moved vat's backlog from the second release was counted for ever](backlog-left-behind-by-a-move.md)
 - [A moved vat switched early when an upgrade was repeated](moved-vat-switched-early.md)
 - [A move's frames met the copy that their target was dropping](frames-met-a-half-dropped-copy.md)
 - [A narrow window doubled several times before any credit could close it](window-opens-ahead-of-its-credits.md)

@@ -189,7 +189,7 @@ public final class Connections {
     /** Takes a delivered call off its connection's count. If the vat has moved, the credit is sent after it. */
     void credit(Charge charge, boolean isBehind) {
         hostCallers.noteCredit(charge);
-        if (!homes.isHere(charge.vat())) {
+        if (!homes.isHere(charge.vat()) && !wasLeftHere(charge)) {
             links.post(homes.kernelOf(charge.vat()), homes.fenceOf(charge.vat()), false)
                     .fill(new Frame.Credit(charge, isBehind));
             return;
@@ -204,6 +204,12 @@ public final class Connections {
             }
             review(charge.vat(), charge.connection(), row);
         }
+    }
+
+    /** The second release moved a vat without its counts. */
+    private boolean wasLeftHere(Charge charge) {
+        Connection row = connections.peek(charge.vat(), charge.connection());
+        return charge.kernel() == store.kernel() && row != null && row.undeliveredBytes >= charge.bytes();
     }
 
     /** The connections that a vat has a count or a waiter for. */

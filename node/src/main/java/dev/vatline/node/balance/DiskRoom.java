@@ -50,7 +50,8 @@ public final class DiskRoom {
         if (!shift.copies()) {
             return isNearlyFull(shift.from()) || !isNearlyFull(shift.to());
         }
-        // A group makes one move at a time, and that waits for every replica. So the one that is running out of room goes first.
+        // A group makes one move at a time, and that waits for every replica. So the one that is running out of room
+        // goes first.
         if (!isNearlyFull(shift.from()) && shift.seat().replicas().stream().anyMatch(this::isNearlyFull)) {
             return false;
         }

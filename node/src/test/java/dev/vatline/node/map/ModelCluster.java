@@ -1,6 +1,5 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.load.DiskReport;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.access.Tokens;
@@ -13,6 +12,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.load.Speed;

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -11,6 +10,7 @@ import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas leave a disk that is nearly full, and go to none that is. */
 class FillingDiskTest {

@@ -18,6 +18,7 @@ class SavedFoldersTest {
     @CsvSource({
         "format-1, d54ec39a54116e2cdaf4f04a0dc6c5c4f982f0ae9f47437cc5b4faa5841b7a16",
         "format-1-replicated, a90204fe4b03249590742a9b153025199685304738f0396e43458498ef2dba03",
+        "format-2-backlog, 1c08f48b70adfcc0f3629507b25e26b3a3bca5e23ed638b798b4b61a414545f9",
         "format-2-creations, f0b73e383c364b8d4d9759a6763ed2183c1f486d6f75891ffd1e95def198c388",
         "format-3-backup, 24f9b1ed7fe11203e3b94780c8ad2390f63f954a8c69905fb903e1155a433ffb",
         "format-3-in-flight, 3af9239ccf5a6794218503f5bffcad198e4e6041aa10d0cbbfbde8889ca7ca37",
