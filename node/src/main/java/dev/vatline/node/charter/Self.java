@@ -220,7 +220,7 @@ public final class Self implements Topology {
         return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(defaultQuota::getAsLong);
     }
 
-    /** @param bytes what a vat that has no quota may save */
+    /** Says what a vat that has no quota may save. */
     public void setDefaultQuota(LongSupplier bytes) {
         defaultQuota = bytes;
     }
