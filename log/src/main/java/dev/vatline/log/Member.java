@@ -107,7 +107,7 @@ final class Member {
                 context.tuning(),
                 context.random(),
                 this::advance);
-        applier = new Applier(log, store);
+        applier = new Applier(scope, log, store, context.tuning());
         scrub = new Scrub(scope, store);
         rollCall = new RollCall(context.self(), context.wishes(), floor);
         rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
@@ -132,6 +132,7 @@ final class Member {
     }
 
     Rows rows() {
+        applier.finish();
         return new ReadOnlyRows(store);
     }
 
@@ -435,6 +436,9 @@ final class Member {
             applier.hurry(writer.commitIndex());
         }
         boolean hasMore = applier.apply(writer.commitIndex());
+        if (term != null) {
+            applier.finish();
+        }
         if (hasMore && !isApplyScheduled) {
             isApplyScheduled = true;
             scope.execute(() -> {

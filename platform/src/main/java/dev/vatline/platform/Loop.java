@@ -37,6 +37,11 @@ public interface Loop {
         offload(work, then);
     }
 
+    /** As {@link #offload}, for work that needs a core, and seldom waits for a disk. */
+    default void offloadComputing(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        offload(work, then);
+    }
+
     /**
      * For this long, packets and timers may wait {@code napNanos} for each other, and share one waking of the thread.
      * Tasks and {@linkplain Connection#markUrgent urgent} connections do not wait.

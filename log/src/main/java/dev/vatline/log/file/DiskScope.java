@@ -82,6 +82,10 @@ public final class DiskScope extends OpenFiles {
         offload(loop::offload, work, then);
     }
 
+    public void offloadComputing(Runnable work, Runnable then) {
+        offload(loop::offloadComputing, work, then);
+    }
+
     private void offload(Way way, Runnable work, Runnable then) {
         if (ended) {
             return;

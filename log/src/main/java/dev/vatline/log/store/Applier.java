@@ -1,5 +1,8 @@
 package dev.vatline.log.store;
 
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.file.DiskScope;
+
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import java.util.ArrayList;
@@ -14,7 +17,7 @@ public final class Applier {
 
     private final Log log;
     private final ReplicaRows store;
-    private final BatchApplier batches;
+    private final PendingBatches batches;
 
     /** The last entry after which no batch was unfinished. */
     private long appliedIndex;
@@ -22,10 +25,10 @@ public final class Applier {
     private long seenIndex;
     private long dueIndex;
 
-    public Applier(Log log, ReplicaRows store) {
+    public Applier(DiskScope scope, Log log, ReplicaRows store, LogTuning tuning) {
         this.log = log;
         this.store = store;
-        this.batches = new BatchApplier(store);
+        this.batches = new PendingBatches(scope, store, tuning);
         rollBack();
     }
 
@@ -37,8 +40,14 @@ public final class Applier {
         return appliedIndex;
     }
 
+    /** Returns once the store shows every entry that counts as applied. */
+    public void finish() {
+        batches.finish();
+    }
+
     /** Starts again from the checkpoint. */
     public void rollBack() {
+        finish();
         appliedIndex = store.rollBack();
         seenIndex = appliedIndex;
     }
@@ -59,12 +68,15 @@ public final class Applier {
         }
         for (long bytes = 0; ; ) {
             if (store.shouldFreeze() && appliedIndex > store.checkpointIndex()) {
+                finish();
                 store.freeze(log.position(appliedIndex), log.membersAt(appliedIndex));
             }
             if (seenIndex >= dueIndex || store.isFull()) {
+                batches.start();
                 return false;
             }
             if (bytes >= SLICE_BYTES) {
+                finish();
                 return true;
             }
             LogEntry entry = log.entry(++seenIndex);
@@ -86,7 +98,7 @@ public final class Applier {
             parts.add(log.entry(index).payload());
             store.logged(parts.getLast().length);
         }
-        batches.apply(parts);
+        batches.add(parts);
         appliedIndex = seenIndex;
     }
 }

@@ -48,6 +48,9 @@ public final class ReplicaRows {
 
     private record Frozen(Layer layer, LogPosition position, Members members) {}
 
+    /** Held to write {@link PendingBatches}, and to replace the layers beneath those. */
+    final Object layersLock = new Object();
+
     private final DiskScope scope;
     private final Supplier<Checkpoint> opener;
     private final LogTuning tuning;
@@ -178,11 +181,13 @@ public final class ReplicaRows {
         SavedRows before = saved;
         Consumer<SavedRows> then = after -> {
             hurryIf(isFilling());
-            pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
+            synchronized (layersLock) {
+                pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
+                saved = after;
+                frozen = null;
+            }
             isViewed = false;
-            saved = after;
             stretch = stretchFor(after);
-            frozen = null;
             isSaving = false;
             onSaved.run();
         };

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -296,6 +297,67 @@ final class LayeredRowsTest {
         assertThat(isAChore(2, 0)).as("a quick layer").isFalse();
         assertThat(isAChore(70, 600 << 10)).isTrue();
         assertThat(isAChore(20, 0)).as("after a late save").isFalse();
+    }
+
+    @Test
+    void onlyBatchesOfAMiddlingSizeAreLeftToAnotherThread() {
+        PendingBatches pending = new PendingBatches(scope(), store, LogTuning.DEFAULT);
+        writeLater(pending, key(1, 1), new byte[100]);
+        writeLater(pending, key(1, 2), new byte[100_000]);
+        assertThat(store.get(key(1, 1))).hasSize(100);
+        assertThat(store.get(key(1, 2))).isNull();
+
+        offloaded.remove().run();
+        writeLater(pending, key(1, 2), new byte[5]);
+        assertThat(store.get(key(1, 2))).hasSize(100_000);
+        finishOffloaded();
+        assertThat(store.get(key(1, 2))).hasSize(5);
+
+        writeLater(pending, key(1, 3), new byte[200_000]);
+        writeLater(pending, key(1, 3), new byte[100_000]);
+        assertThat(store.get(key(1, 3))).as("after too long a queue").hasSize(100_000);
+    }
+
+    @Test
+    void aBatchThatAnotherThreadCouldNotWriteFailsTheLoopsNextUseOfTheRows() {
+        PendingBatches pending = new PendingBatches(scope(), store, LogTuning.DEFAULT);
+        byte[] value = new byte[1000];
+        writer.write(key(1, 1), value.clone(), false);
+        var _ = writer.finish();
+        value[0]++;
+        writer.write(key(1, 1), value, false);
+        writeLater(pending, key(1, 2), new byte[100_000]);
+
+        assertThatThrownBy(offloaded.remove()::run).isInstanceOf(DamageException.class);
+        assertThatThrownBy(pending::finish).isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void batchesKeepTheirOrderWhileARealThreadWritesThemAndCheckpointsEnd() throws InterruptedException {
+        Random random = new Random(1);
+        PendingBatches pending = new PendingBatches(scope(), store, LogTuning.DEFAULT);
+        for (int round = 0; round < 200; round++) {
+            store.freeze(new LogPosition(++index, 1), ORIGIN.members());
+            store.committed(index);
+            offloaded.remove().run();
+            for (int count = 0; count < 500; count++) {
+                byte[] key = key(1, random.nextInt(300));
+                expected.put(key, edited(expected.getOrDefault(key, new byte[200]), random));
+                writer.write(key, expected.get(key), false);
+                pending.add(writer.finish());
+            }
+            Thread other = Thread.ofPlatform().start(pending::finish);
+            finishOffloaded();
+            pending.finish();
+            expected.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+            other.join();
+        }
+    }
+
+    private void writeLater(PendingBatches pending, byte[] key, byte[] value) {
+        writer.write(key, value, false);
+        pending.add(writer.finish());
+        pending.start();
     }
 
     private boolean isAChore(int secondsLater, int bytesLoggedMeanwhile) {

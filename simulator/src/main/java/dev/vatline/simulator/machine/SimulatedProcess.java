@@ -157,6 +157,7 @@ public final class SimulatedProcess {
     private final class SimulatedLoop implements Loop {
         private final Processor.Worker thread = processor.newWorker();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+        private long computations;
         private boolean isWakeDue;
 
         @Override
@@ -205,10 +206,19 @@ public final class SimulatedProcess {
             return scheduled;
         }
 
-        /** The work happens halfway through its time, so that a crash can come before it or after it. */
         @Override
         public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
-            long nanos = workNanos.getAsLong();
+            offload(workNanos.getAsLong(), work, then);
+        }
+
+        /** It takes from 0.1 to 51 ms in turn, as on a machine whose other cores are sometimes busy. */
+        @Override
+        public void offloadComputing(Runnable work, Consumer<@Nullable RuntimeException> then) {
+            offload(100_000L << (computations++ % 10), work, then);
+        }
+
+        /** The work happens halfway through its time, so that a crash can come before it or after it. */
+        private void offload(long nanos, Runnable work, Consumer<@Nullable RuntimeException> then) {
             Runnable task = () -> {
                 RuntimeException failure = attempt(work);
                 after(nanos - nanos / 2, () -> runAsOwner(() -> then.accept(failure)));
