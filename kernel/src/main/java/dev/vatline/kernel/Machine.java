@@ -217,7 +217,7 @@ final class Machine implements Kernel {
         long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
         hosting.moving.seal(pressure);
-        protocol.links.seal(outputs);
+        protocol.links.seal(pressure.packetGapMillis(), outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
         agenda.seal();

@@ -30,6 +30,11 @@ public interface Pressure {
      */
     default void didHeavyWork(long costNanos, long bulkNanos) {}
 
+    /** How long each peer should leave between its packets to this kernel. It is zero while the loop has slack. */
+    default int packetGapMillis() {
+        return 0;
+    }
+
     /** Whether a commit takes so long that clients should be sent what is certain before it. */
     default boolean wantsPreviews() {
         return false;

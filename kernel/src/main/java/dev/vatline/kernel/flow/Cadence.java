@@ -8,7 +8,8 @@ import java.util.List;
  * them can share a commit and a packet. The wait is kept to a small part of the round trip that their senders face anyway.
  *
  * <p>Commits and their packets can take half of a loop's time, and on a loop with no slack every hop waits far longer than
- * for any batch. So batches move further apart until the loop has slack again.
+ * for any batch. So batches move further apart until the loop has slack again. If that is not enough, the kernel also
+ * asks its peers to write less often. Quicker machines would otherwise spend their own slack on packets that it has to read.
  */
 final class Cadence {
     /** The rate and the round trip are averaged over about this long. */
@@ -42,6 +43,14 @@ final class Cadence {
     /** A packet costs about a sixth of this, so a longer batch would have little left to save. */
     private static final double STRETCH_NANOS_PER_PACKET = 800_000;
 
+    /** A loop that is busier than this at that limit is about to fall behind, and its batches stretch up to twice as far. */
+    private static final double STRAINED_SHARE = 0.85;
+
+    private static final int STRAINED_STRETCH = 2;
+
+    /** The gap that it asks for is a little under its own, since a peer's packets can leave only with that peer's batches. */
+    private static final double GAP_SHARE = 0.75;
+
     private long sealedNanos;
     private double turns;
     private double turnsOfSecond;
@@ -52,7 +61,7 @@ final class Cadence {
 
     /** @param busyNanos how long the kernel's loop has been busy since the last seal */
     void sealed(long nowNanos, long busyNanos, long batchTurns, List<Output> outputs) {
-        usualBusyNanos += (Math.clamp(busyNanos, 0, LONGEST_STRETCH_NANOS) - usualBusyNanos) / REMEMBERED_BATCHES;
+        usualBusyNanos += (Math.clamp(busyNanos, 0, STRAINED_STRETCH * LONGEST_STRETCH_NANOS) - usualBusyNanos) / REMEMBERED_BATCHES;
         usualPackets += (outputs.size() - usualPackets) / REMEMBERED_BATCHES;
         double gapNanos = (double) Math.abs(nowNanos - sealedNanos);
         turnsOfSecond = turnsOfSecond * Math.max(0, 1 - gapNanos / SECOND_NANOS) + (double) batchTurns;
@@ -79,13 +88,30 @@ final class Cadence {
         double turnsPerNano = turns / MEMORY_NANOS;
         double affordableNanos = affordableNanos(meanRoundTripNanos());
         double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
-        double stretchedNanos = Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostStretchedNanos());
-        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) Math.max(nanos, stretchedNanos);
+        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) Math.max(nanos, stretchedNanos());
     }
 
     /** As {@link #nanos()}, for a kernel that is behind. Work that is left at a seal becomes rows, which puts it further behind. */
     long longestNanos() {
         return nanos() == 0 ? 0 : (long) mostStretchedNanos();
+    }
+
+    /** How long each peer should leave between its packets. */
+    long packetGapNanos() {
+        return isShortOfTime() ? (long) (GAP_SHARE * (double) nanos()) : 0;
+    }
+
+    private double stretchedNanos() {
+        double mostNanos = mostStretchedNanos();
+        return isShortOfTime()
+                ? Math.clamp((double) usualBusyNanos / STRAINED_SHARE, mostNanos, STRAINED_STRETCH * mostNanos)
+                : Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostNanos);
+    }
+
+    /** Whether the usual limit leaves its loop too little slack, and it has enough distant peers for fewer packets to help. */
+    private boolean isShortOfTime() {
+        double mostNanos = mostStretchedNanos();
+        return mostNanos > LONGEST_NANOS && (double) usualBusyNanos > MOST_BUSY_SHARE * mostNanos;
     }
 
     private double mostStretchedNanos() {

@@ -60,6 +60,11 @@ public final class Gathering {
         return cadence.nanos();
     }
 
+    /** As {@link Pressure#packetGapMillis}. */
+    public int packetGapMillis() {
+        return (int) (cadence.packetGapNanos() / 1_000_000);
+    }
+
     public void committed() {
         committing--;
     }

@@ -56,6 +56,11 @@ final class Link {
     private long probeMillis = NEVER;
     private long owedSinceMillis = NEVER;
     private long silentSinceMillis = NEVER;
+    private long packetMillis = Long.MIN_VALUE;
+
+    /** The peer's latest {@link Packet#gapMillis}. */
+    private int gapMillis;
+
     private int probes;
     private boolean owesReport;
     private boolean asks;
@@ -82,7 +87,7 @@ final class Link {
     }
 
     long dueMillis() {
-        return Math.min(transmitMillis, probeMillis);
+        return Math.min(Math.max(transmitMillis, gapEndMillis()), probeMillis);
     }
 
     long roundTripMillis() {
@@ -127,6 +132,7 @@ final class Link {
 
     void heard(Packet packet, long nowMillis) {
         isSilent = false;
+        gapMillis = packet.gapMillis();
         outbox.confirmFork(packet.passedStamp());
         silentSinceMillis = NEVER;
         heard(packet.report(), nowMillis);
@@ -159,7 +165,7 @@ final class Link {
     }
 
     /** Puts out what is due. The outbox must have been sealed. */
-    void transmit(long nowMillis, List<Output> outputs) {
+    void transmit(long nowMillis, int ownGapMillis, List<Output> outputs) {
         if (probeMillis <= nowMillis) {
             probes++;
             // The first probe can fall within one long round trip, so it takes the second.
@@ -169,7 +175,7 @@ final class Link {
             asks = true;
             transmitBy(nowMillis, true);
         }
-        if (transmitMillis > nowMillis + settings.earlyMillis()) {
+        if (transmitMillis > nowMillis + settings.earlyMillis() || nowMillis < gapEndMillis()) {
             return;
         }
         if (nowMillis - windowMillis >= Grants.LAPSE_MILLIS) {
@@ -182,7 +188,7 @@ final class Link {
             asks |= isBlocked && !hasAsked;
             hasAsked |= isBlocked;
             if (!chunks.isEmpty() || asks || owesReport) {
-                outputs.add(packet(chunks, nowMillis));
+                outputs.add(packet(chunks, nowMillis, ownGapMillis));
             }
         } while (maySendInTurn(nowMillis) || maySendShared());
         if (isBlocked || outbox.unsent.isEmpty()) {
@@ -277,7 +283,7 @@ final class Link {
                         || flight.totalCost() < settings.caps().leavingBytes());
     }
 
-    private Output.ForKernel packet(List<Chunk> chunks, long nowMillis) {
+    private Output.ForKernel packet(List<Chunk> chunks, long nowMillis, int ownGapMillis) {
         var report = new Packet.Report(
                 lastHeard,
                 gate.highest(peer),
@@ -292,16 +298,22 @@ final class Link {
                 outbox.acknowledged(),
                 asks,
                 report,
+                Math.min(ownGapMillis, Packet.LONGEST_GAP_MILLIS),
                 outbox.passedStamp(),
                 chunks.isEmpty() ? List.of() : outbox.forks(),
                 chunks,
                 tellsOfStuck ? gate.stuck(peer) : null);
         boolean isAwaited = asks || !chunks.isEmpty();
         silentSinceMillis = isAwaited ? Math.min(silentSinceMillis, nowMillis) : silentSinceMillis;
+        packetMillis = nowMillis;
         owesReport = false;
         asks = false;
         unreportedBytes = 0;
         return new Output.ForKernel(peer, packet.encode(), isAwaited, pacer.roundTripMillis(), 0);
+    }
+
+    private long gapEndMillis() {
+        return gapMillis == 0 ? Long.MIN_VALUE : packetMillis + gapMillis;
     }
 
     private long wantedBytes() {

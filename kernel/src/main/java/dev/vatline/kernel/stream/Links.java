@@ -350,8 +350,8 @@ public final class Links {
         return nearestDueMillis == Long.MAX_VALUE ? 0 : nearestDueMillis;
     }
 
-    /** Stores the new frames, and puts out the packets that are due. */
-    public void seal(List<Output> outputs) {
+    /** Stores the new frames, and puts out the packets that are due. They ask for {@code gapMillis} between those that come back. */
+    public void seal(int gapMillis, List<Output> outputs) {
         grants.grant(nowMillis, peer -> {
             link(peer).oweReport(nowMillis, true);
             touch(link(peer));
@@ -364,7 +364,7 @@ public final class Links {
             if (!link.outbox.marks().equals(storedMarks(link.peer))) {
                 marks.put(link.peer, 0, link.outbox.marks());
             }
-            link.transmit(nowMillis, outputs);
+            link.transmit(nowMillis, gapMillis, outputs);
             if (link.isBacklogged(nowMillis)) {
                 backlogged.add(link);
             }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantedBytes what the sender has on its way or waiting
  * @param acknowledged how far the receiver has told the sender that it had got
  * @param asks whether the sender wants the receiver's report at once
+ * @param gapMillis how long the sender wants between packets to it, because it is short of time
  * @param passedStamp adds to the report: the last of the receiver's forks that the sender has passed
  * @param forks what the receiver must pass before it takes the chunks
  * @param stuck adds to the report, now and then, while a frame stays at the gate
@@ -23,6 +24,7 @@ record Packet(
         long acknowledged,
         boolean asks,
         Report report,
+        int gapMillis,
         long passedStamp,
         List<Fork> forks,
         List<Chunk> chunks,
@@ -31,6 +33,10 @@ record Packet(
     private static final int ASKS = 1;
     private static final int HAS_FORKS = 2;
     private static final int HAS_STUCK = 4;
+    private static final int HAS_GAP = 8;
+
+    /** Far less than a link waits before it probes. */
+    static final int LONGEST_GAP_MILLIS = 50;
 
     /**
      * What a kernel has committed of the link into it.
@@ -62,7 +68,10 @@ record Packet(
                 .number(number)
                 .number(wantedBytes)
                 .number(acknowledged)
-                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0) | (stuck != null ? HAS_STUCK : 0)));
+                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0) | (stuck != null ? HAS_STUCK : 0) | (gapMillis > 0 ? HAS_GAP : 0)));
+        if (gapMillis > 0) {
+            out.number(gapMillis);
+        }
         if (hasForks) {
             out.number(passedStamp).list(forks, Fork::write);
         }
@@ -82,7 +91,7 @@ record Packet(
             long number = in.amount();
             long wantedBytes = in.amount();
             long acknowledged = in.amount();
-            int flags = in.below(2 * HAS_STUCK);
+            int flags = in.below(2 * HAS_GAP);
             boolean hasForks = (flags & HAS_FORKS) != 0;
             return new Packet(
                     number,
@@ -90,6 +99,7 @@ record Packet(
                     acknowledged,
                     (flags & ASKS) != 0,
                     Report.read(in),
+                    (flags & HAS_GAP) != 0 ? in.below(LONGEST_GAP_MILLIS + 1) : 0,
                     hasForks ? in.amount() : Fork.NONE,
                     hasForks ? in.list(Fork::read) : List.of(),
                     in.list(Chunk::read),

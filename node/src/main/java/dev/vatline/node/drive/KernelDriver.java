@@ -97,7 +97,7 @@ public final class KernelDriver {
 
     private final LoopPressure pressure;
 
-    private final Gathering gathering = new Gathering();
+    private final Gathering gathering;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
 
     /** Clients whose packets wait in their sockets, and whether the last one was large. */
@@ -135,6 +135,7 @@ public final class KernelDriver {
         this.recorder = recorder;
         pressure = new LoopPressure(loop, leadership, kernel, clients, clock);
 
+        gathering = pressure.gathering;
         kernel.observe(recorder);
         kernel.heed(pressure);
         queueStep();

@@ -1,5 +1,7 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.kernel.flow.Gathering;
+
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
@@ -22,6 +24,7 @@ final class LoopPressure implements Pressure {
     /** A socket's backlog of less than this is within what the heap has set aside for each client. */
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
+    final Gathering gathering = new Gathering();
     final StepTimer timer = new StepTimer();
     final Portion portion = new Portion(this::nanos);
 
@@ -130,6 +133,11 @@ final class LoopPressure implements Pressure {
     @Override
     public void didHeavyWork(long costNanos, long bulkNanos) {
         portion.spend(costNanos, bulkNanos);
+    }
+
+    @Override
+    public int packetGapMillis() {
+        return gathering.packetGapMillis();
     }
 
     @Override
