@@ -35,6 +35,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     final PacketReader reader = new PacketReader();
     private final PacketWriter writer = new PacketWriter();
+    private final WriteRhythm rhythm = new WriteRhythm(System.nanoTime(), this::setPatient);
     private final AtomicBoolean writeDue = new AtomicBoolean();
     private final Runnable write = this::write;
 
@@ -341,11 +342,17 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
             ByteBuf chunk = writer.takeChunk(channel.alloc());
             int bytes = chunk.readableBytes();
             writingBytes += bytes;
+            rhythm.wrote(bytes, System.nanoTime());
             channel.writeAndFlush(chunk).addListener(done -> wrote(bytes, done.cause()));
         }
         if (last && writer.backlogBytes() == 0) {
             abort("closed by this side");
         }
+    }
+
+    /** A commit must not wait longer for a lost packet. */
+    private void setPatient(boolean isPatient) {
+        Sockets.setPatient(Objects.requireNonNull(channel), isPatient && !urgent);
     }
 
     private void wrote(int bytes, @Nullable Throwable failure) {

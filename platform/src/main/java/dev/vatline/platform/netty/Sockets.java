@@ -71,11 +71,20 @@ final class Sockets {
             config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, 2);
+        }
+        setPatient(channel, false);
+    }
+
+    /**
+     * A packet lost on a quiet link costs a round trip and 20 ms, in place of Linux's 200. An acknowledgment waits no longer than
+     * that for data to ride on, so a patient socket has 60.
+     */
+    static void setPatient(Channel channel, boolean isPatient) {
+        if (EPOLL) {
             try {
-                // A packet lost on a quiet link then costs a round trip and 20 ms, in place of one and 200 ms.
-                config.setOption(SHORTEST_RETRY_MICROS, 20_000);
-                config.setOption(LONGEST_RETRY_MILLIS, 1_000);
-            } catch (ChannelException beforeLinux615) {
+                channel.config().setOption(SHORTEST_RETRY_MICROS, isPatient ? 60_000 : 20_000);
+                channel.config().setOption(LONGEST_RETRY_MILLIS, 1_000);
+            } catch (ChannelException closedOrBeforeLinux615) {
                 // Older kernels keep their own timeouts.
             }
         }
