@@ -16,6 +16,11 @@ public interface Loop {
     /** Runs a task later, after those already waiting. */
     void execute(Runnable task);
 
+    /** As {@link #execute}, from this loop. What the task sends may share a write with what has just been sent. */
+    default void beforeWriting(Runnable task) {
+        execute(task);
+    }
+
     Timer schedule(long delayNanos, Runnable task);
 
     /**

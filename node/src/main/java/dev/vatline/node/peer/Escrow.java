@@ -77,7 +77,7 @@ final class Escrow {
         }
         bytesThisSecond = Math.min(bytesThisSecond, MOST_BYTES_PER_SECOND);
         if (carriers.isEmpty()) {
-            loop.execute(this::entrust);
+            loop.beforeWriting(this::entrust);
         }
         carriers.put(self.map().regionOf(node), firstStop);
     }

@@ -64,6 +64,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void beforeWriting(Runnable task) {
+        rounds.writes.addFirst(task);
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
         if (rounds.isShuttingDown()) {
             return () -> {};

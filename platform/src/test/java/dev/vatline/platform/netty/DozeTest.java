@@ -53,6 +53,21 @@ class DozeTest extends TwoNodes {
                 .isBetween(nanos, after.steadyNanos - before.steadyNanos - nanos / 100);
     }
 
+    @Test
+    void aTaskCanRunBeforeWhatATimerSentIsWritten() throws Exception {
+        listen(collecting());
+        dial(ann).send(numbered(1, 4));
+        Arrival end = arrival();
+        end.inbox().next();
+        CompletableFuture<Long> unwrittenBytes = new CompletableFuture<>();
+        Runnable send = () -> {
+            end.connection().send(numbered(2, 4));
+            bobLoop.beforeWriting(() -> unwrittenBytes.complete(end.connection().backlogBytes()));
+        };
+        bobLoop.execute(() -> bobLoop.schedule(0, send));
+        assertThat(unwrittenBytes.get()).isPositive();
+    }
+
     private void doze(long nanos) throws Exception {
         CompletableFuture<Void> done = new CompletableFuture<>();
         // By the time of this timer, the waking that brought its task has been used up.
