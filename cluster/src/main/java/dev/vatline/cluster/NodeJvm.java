@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,8 +57,6 @@ final class NodeJvm {
         options.addAll(optionsOfEveryNode());
         if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
             options.addAll(CROWD_OPTIONS);
-        } else if (Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
-            options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
         }
         // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the
         // same class path.

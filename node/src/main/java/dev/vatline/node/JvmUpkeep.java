@@ -19,10 +19,18 @@ final class JvmUpkeep {
 
     private static final long PERIOD_MILLIS = 2_000;
 
+    /** In each period. Until a look, the heap's new part fills with small pages. */
+    private static final int LOOKS_AT_HEAP = 10;
+
     /** These threads come and go. */
     private static final List<String> CHORES = List.of("C2 Compiler", "rocksdb:", "vatline-compact");
 
     private JvmUpkeep() {}
+
+    /** A clock that runs while the JVM compiles code or its heap gets pages. */
+    static long warmingMillis() {
+        return compilingMillis() + HeapPages.supplyingMillis();
+    }
 
     /** Never returns. */
     static void run() {
@@ -30,26 +38,32 @@ final class JvmUpkeep {
         LowPriority.forThisThread();
         long heapBytes = 0;
         while (true) {
-            if (Runtime.getRuntime().totalMemory() > heapBytes) {
-                heapBytes = Runtime.getRuntime().totalMemory();
-                if (heapBytes >= ROOMY_BYTES) {
-                    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                            .setVMOption(IdleHeap.LEAST_FREE, ROOMY_FREE_PERCENT);
-                }
-                if (heapBytes > HeapPages.LEAST_BYTES) {
-                    HeapPages.supplyAhead();
-                }
-            }
             long compiledMillis = compilingMillis();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS));
+            for (int look = 0; look < LOOKS_AT_HEAP; look++) {
+                heapBytes = tendHeap(heapBytes);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS / LOOKS_AT_HEAP));
+            }
             if (compiledMillis > URGENT_COMPILING_MILLIS && compilingMillis() - compiledMillis < PERIOD_MILLIS / 3) {
                 LowPriority.forThreads(CHORES);
             }
         }
     }
 
+    /** Returns the heap's size. */
+    private static long tendHeap(long formerBytes) {
+        long heapBytes = Runtime.getRuntime().totalMemory();
+        if (heapBytes > formerBytes) {
+            if (heapBytes >= ROOMY_BYTES) {
+                ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                        .setVMOption(IdleHeap.LEAST_FREE, ROOMY_FREE_PERCENT);
+            }
+            HeapPages.prepare();
+        }
+        return heapBytes;
+    }
+
     private static long compilingMillis() {
         var compiler = ManagementFactory.getCompilationMXBean();
-        return compiler == null ? Long.MAX_VALUE : compiler.getTotalCompilationTime();
+        return compiler == null ? Integer.MAX_VALUE : compiler.getTotalCompilationTime();
     }
 }
