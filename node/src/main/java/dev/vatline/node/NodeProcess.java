@@ -73,7 +73,7 @@ public final class NodeProcess implements AutoCloseable {
                         config.web() == null ? 0 : config.web().listen().port(),
                         certificates.expiries(),
                         certificates.trust()),
-                new Cpu.Real());
+                new Cpu.Real(JvmUpkeep::warmingMillis));
 
         Tuning tuning = config.tuning().forHeap(Runtime.getRuntime().maxMemory());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());

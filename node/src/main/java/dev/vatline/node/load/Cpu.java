@@ -1,5 +1,7 @@
 package dev.vatline.node.load;
 
+import java.util.function.LongSupplier;
+
 import java.time.Duration;
 
 /** A machine's processor, as far as a {@link SpeedProbe} needs to know it. */
@@ -15,6 +17,11 @@ public interface Cpu {
         return spentNanos > 0.75 * cores() * periodNanos;
     }
 
+    /** A clock that runs while the process warms up. That delays its own threads even while it has cores to spare. */
+    default long warmingMillis() {
+        return 0;
+    }
+
     /** Does a little work that is the same on every node. */
     void doStandardWork();
 
@@ -22,8 +29,19 @@ public interface Cpu {
     final class Real implements Cpu {
         private static final int ROUNDS = 10_000;
 
+        private final LongSupplier warmingMillis;
+
         /** Keeps the compiler from removing the work. */
         private long mixed = 1;
+
+        public Real(LongSupplier warmingMillis) {
+            this.warmingMillis = warmingMillis;
+        }
+
+        @Override
+        public long warmingMillis() {
+            return warmingMillis.getAsLong();
+        }
 
         @Override
         public double cores() {

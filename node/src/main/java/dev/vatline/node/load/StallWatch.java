@@ -83,6 +83,7 @@ final class StallWatch {
     private final class Trial {
         private final long startMillis = loop.steadyMillis();
         private final long spentNanos = cpu.spentNanos();
+        private final long warmingMillis = cpu.warmingMillis();
         private long lastStallMillis = startMillis;
         private long stalledMillis;
 
@@ -105,9 +106,10 @@ final class StallWatch {
             if (isTrying) {
                 goOn();
             } else if (millis >= TRIAL_MILLIS) {
+                boolean isWarming = 2 * (cpu.warmingMillis() - warmingMillis) > millis;
                 judge(
                         (double) stalledMillis / millis,
-                        cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, millis * 1_000_000));
+                        isWarming ||                        cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, millis * 1_000_000));
             }
         }
     }

@@ -55,6 +55,7 @@ public final class Processor implements Cpu {
     private @Nullable Worker running;
     private double share = 1;
     private long spentNanos;
+    private long warmNanos;
 
     public Processor(Timeline timeline, Costs costs) {
         this.timeline = timeline;
@@ -75,6 +76,16 @@ public final class Processor implements Cpu {
             throw new IllegalArgumentException("a share is above 0 and at most 1, not " + value);
         }
         share = value;
+    }
+
+    /** Has its process warm up until this time. That makes nothing slower. */
+    public void warmUntil(long nanos) {
+        warmNanos = nanos;
+    }
+
+    @Override
+    public long warmingMillis() {
+        return Math.min(timeline.nowNanos(), warmNanos) / 1_000_000;
     }
 
     @Override

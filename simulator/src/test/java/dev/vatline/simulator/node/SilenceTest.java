@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.simulator.machine.Processor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.admin.ReplicaReport;
@@ -58,6 +60,19 @@ class SilenceTest {
         node.resume();
         traffic.finish();
         new Operator(world, "east").awaitHealthy();
+    }
+
+    @Test
+    void aLeaderThatStallsIsJudgedOnlyOnceItHasWarmedUp() {
+        world.run(Duration.ofSeconds(15));
+        SimulatedNode node = world.leaderOf(0);
+        Processor processor = node.host().processor();
+        processor.warmUntil(processor.nowNanos() + Duration.ofSeconds(8).toNanos());
+        node.stutter(Duration.ofMillis(10));
+        world.run(Duration.ofSeconds(8));
+        assertThat(world.leaderOf(0)).isEqualTo(node);
+        world.run(Duration.ofSeconds(4));
+        assertThat(world.leaderOf(0)).isNotEqualTo(node);
     }
 
     @Test
