@@ -313,9 +313,9 @@ final class LayeredRowsTest {
         finishOffloaded();
         assertThat(store.get(key(1, 2))).hasSize(5);
 
-        writeLater(pending, key(1, 3), new byte[200_000]);
         writeLater(pending, key(1, 3), new byte[100_000]);
-        assertThat(store.get(key(1, 3))).as("after too long a queue").hasSize(100_000);
+        writeLater(pending, key(1, 3), new byte[200_000]);
+        assertThat(store.get(key(1, 3))).as("after too long a queue").hasSize(200_000);
     }
 
     @Test
