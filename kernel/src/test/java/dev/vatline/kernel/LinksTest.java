@@ -67,6 +67,33 @@ class LinksTest {
     }
 
     @Test
+    void framesShareAPacketWhileTheirReceiverAsksForAGap() {
+        receiver.heed(new Pressure() {
+            @Override
+            public int packetGapMillis() {
+                return 30;
+            }
+        });
+        long millis = SETTINGS.quietAcknowledgmentMillis();
+        receiver.receive(0, call("m0"));
+        sender.receive(1, step(receiver, millis).getFirst().packet());
+        receiver.receive(0, call(1, value("m1"), millis));
+
+        request(1, value("m2"));
+        assertThat(step(sender, millis + 10)).isEmpty();
+        request(1, value("m3"));
+        assertThat(step(sender, millis + 25)).isEmpty();
+        assertThat(sender.millisUntilDue()).isEqualTo(5);
+        receiver.receive(0, step(sender, millis + 30).getFirst().packet());
+
+        receiver.heed(Pressure.NONE);
+        sender.receive(1, step(receiver, 3 * millis).getFirst().packet());
+        receiver.receive(0, call(1, value("m4"), millis + 31));
+        step(receiver, 3 * millis);
+        assertThat(seen).containsExactly("m0", "m1", "m2", "m3", "m4");
+    }
+
+    @Test
     void framesForASilentPeerWaitAndThenGoInOnePacket() {
         long millis = 3 * SETTINGS.resendMillis();
         receiver.receive(0, call("m0"));

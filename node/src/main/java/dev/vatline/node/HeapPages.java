@@ -1,7 +1,5 @@
 package dev.vatline.node;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -14,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -24,8 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HeapPages {
     private static final Path MAPS = Path.of("/proc/self/maps");
-    private static final Pattern MAPPING =
-            Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) (...)");
+    private static final Pattern MAPPING = Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) (...)");
 
     /** A smaller heap gets its pages as it touches them, so that a node with little work stays small. */
     private static final long SUPPLIED_HEAP_BYTES = 256 << 20;
@@ -79,8 +77,7 @@ final class HeapPages {
     }
 
     private static List<Mapping> mappings() throws IOException {
-        return MAPPING
-                .matcher(Files.readString(MAPS, StandardCharsets.ISO_8859_1))
+        return MAPPING.matcher(Files.readString(MAPS, StandardCharsets.ISO_8859_1))
                 .results()
                 .map(Mapping::new)
                 .toList();

@@ -61,7 +61,8 @@ final class Cadence {
 
     /** @param busyNanos how long the kernel's loop has been busy since the last seal */
     void sealed(long nowNanos, long busyNanos, long batchTurns, List<Output> outputs) {
-        usualBusyNanos += (Math.clamp(busyNanos, 0, STRAINED_STRETCH * LONGEST_STRETCH_NANOS) - usualBusyNanos) / REMEMBERED_BATCHES;
+        usualBusyNanos += (Math.clamp(busyNanos, 0, STRAINED_STRETCH * LONGEST_STRETCH_NANOS) - usualBusyNanos)
+                / REMEMBERED_BATCHES;
         usualPackets += (outputs.size() - usualPackets) / REMEMBERED_BATCHES;
         double gapNanos = (double) Math.abs(nowNanos - sealedNanos);
         turnsOfSecond = turnsOfSecond * Math.max(0, 1 - gapNanos / SECOND_NANOS) + (double) batchTurns;

@@ -68,7 +68,10 @@ record Packet(
                 .number(number)
                 .number(wantedBytes)
                 .number(acknowledged)
-                .tag((asks ? ASKS : 0) | (hasForks ? HAS_FORKS : 0) | (stuck != null ? HAS_STUCK : 0) | (gapMillis > 0 ? HAS_GAP : 0)));
+                .tag((asks ? ASKS : 0)
+                        | (hasForks ? HAS_FORKS : 0)
+                        | (stuck != null ? HAS_STUCK : 0)
+                        | (gapMillis > 0 ? HAS_GAP : 0)));
         if (gapMillis > 0) {
             out.number(gapMillis);
         }

@@ -2,7 +2,6 @@ package dev.vatline.log.store;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.DiskScope;
-
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
 package dev.vatline.log.store;
 
-import dev.vatline.log.raft.LogEntry;
-
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.raft.LogEntry;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

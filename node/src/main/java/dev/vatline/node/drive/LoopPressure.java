@@ -1,11 +1,10 @@
 package dev.vatline.node.drive;
 
-import dev.vatline.kernel.flow.Gathering;
-
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.TimeWitness;
+import dev.vatline.kernel.flow.Gathering;
 import dev.vatline.kernel.flow.Portion;
 import dev.vatline.kernel.flow.StepTimer;
 import dev.vatline.log.Leadership;

@@ -1,8 +1,7 @@
 package dev.vatline.node.load;
 
-import java.util.function.LongSupplier;
-
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** A machine's processor, as far as a {@link SpeedProbe} needs to know it. */
 public interface Cpu {

@@ -109,7 +109,7 @@ final class StallWatch {
                 boolean isWarming = 2 * (cpu.warmingMillis() - warmingMillis) > millis;
                 judge(
                         (double) stalledMillis / millis,
-                        isWarming ||                        cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, millis * 1_000_000));
+                        isWarming || cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, millis * 1_000_000));
             }
         }
     }

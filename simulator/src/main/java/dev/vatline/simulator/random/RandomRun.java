@@ -201,7 +201,12 @@ public final class RandomRun {
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
-                    kernel = setting.isTimed() ? withInstantWitness(kernel) : kernel;
+                    if (setting.isTimed()) {
+                        // A confirmation of the time then takes no time, like a commit.
+                        kernel = told(kernel, "timeWitness", TimeWitness.NONE);
+                    } else if (setting.hasPacketGaps()) {
+                        kernel = told(kernel, "packetGapMillis", id % 3 * 15);
+                    }
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
                 .start();
@@ -209,15 +214,14 @@ public final class RandomRun {
         return world;
     }
 
-    /** In a timed run a confirmation of the time takes no time, like a commit. */
-    private static Kernel withInstantWitness(Kernel kernel) {
+    /** Gives a kernel a fixed answer to one of its questions about {@link Pressure}. */
+    private static Kernel told(Kernel kernel, String question, Object answer) {
         return Interposed.around(Kernel.class, kernel, "heed", heeded -> new Object[] {
             Proxy.newProxyInstance(
                     Pressure.class.getClassLoader(),
                     new Class<?>[] {Pressure.class},
-                    (_, method, arguments) -> method.getReturnType() == TimeWitness.class
-                            ? TimeWitness.NONE
-                            : method.invoke(heeded[0], arguments))
+                    (_, method, arguments) ->
+                            method.getName().equals(question) ? answer : method.invoke(heeded[0], arguments))
         });
     }
 

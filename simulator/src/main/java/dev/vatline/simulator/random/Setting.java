@@ -240,6 +240,11 @@ public record Setting(
         return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
     }
 
+    /** Whether kernels ask for gaps between their packets, as they otherwise do only under far more load than a run has. */
+    boolean hasPacketGaps() {
+        return seed % 11 == 5;
+    }
+
     /** A few stall their loop for longer than an election takes, or than it is excused. */
     private long longestTurnNanos(SplittableRandom dice, boolean mayStall) {
         if (seed % 2 == 0 && dice.nextInt(200) == 0 && mayStall) {

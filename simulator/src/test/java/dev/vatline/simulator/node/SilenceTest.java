@@ -1,12 +1,11 @@
 package dev.vatline.simulator.node;
 
-import dev.vatline.simulator.machine.Processor;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.Processor;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

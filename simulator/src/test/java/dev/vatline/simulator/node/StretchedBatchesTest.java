@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.simulator.World;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +17,15 @@ class StretchedBatchesTest {
     private static final int CALLS_PER_SECOND = 5_000;
     private static final Duration QUICK = Duration.ofNanos(40_000);
     private static final Duration SLOW = Duration.ofNanos(170_000);
+    private static final Duration SLOWEST = Duration.ofNanos(195_000);
 
     private Duration turnTime = Duration.ZERO;
+    private long arrivedPackets;
     private final World world = World.plan()
             .regions("east", "west")
             .kernelsPerNode(5)
             .turnTimes(_ -> turnTime)
+            .wrapKernels((id, rows, programs, settings) -> counting(id, Kernel.open(id, rows, programs, settings)))
             .start();
     private final Operator operator = new Operator(world, "east");
     private final Client owner =
@@ -33,6 +38,17 @@ class StretchedBatchesTest {
     void aKernelWithManyPeersCommitsLessOftenWhileItsLoopHasNoSlack() {
         addCallers(15);
         assertThat(commitsASecond(SLOW)).isBetween(70L, 100L);
+        assertThat(commitsASecond(QUICK)).isGreaterThan(170);
+    }
+
+    @Test
+    void aKernelThatIsAboutToFallBehindWaitsTwiceAsLongAndSoDoItsPeers() {
+        addCallers(15);
+        assertThat(commitsASecond(SLOWEST)).isBetween(35L, 50L);
+
+        long before = arrivedPackets;
+        var _ = callForASecond();
+        assertThat((arrivedPackets - before) / tallies.size()).isBetween(35L, 70L);
         assertThat(commitsASecond(QUICK)).isGreaterThan(170);
     }
 
@@ -73,6 +89,19 @@ class StretchedBatchesTest {
             }
         }
         return last;
+    }
+
+    /** Counts the packets that other kernels send to the busy one. */
+    private Kernel counting(int id, Kernel kernel) {
+        return (Kernel) Proxy.newProxyInstance(
+                Kernel.class.getClassLoader(), new Class<?>[] {Kernel.class}, (_, method, arguments) -> {
+                    arrivedPackets += rounds > 0
+                                    && id == owner.kernel()
+                                    && method.getName().equals("receive")
+                            ? 1
+                            : 0;
+                    return method.invoke(kernel, arguments);
+                });
     }
 
     private long commits() {
