@@ -30,7 +30,7 @@ public interface Pressure {
      */
     default void didHeavyWork(long costNanos, long bulkNanos) {}
 
-    /** How long each peer should leave between its packets to this kernel. It is zero while the loop has slack. */
+    /** How long each peer should leave between its packets to this kernel. It is zero unless its loop is short of time. */
     default int packetGapMillis() {
         return 0;
     }

@@ -8,7 +8,7 @@ import java.util.List;
  * them can share a commit and a packet. The wait is kept to a small part of the round trip that their senders face anyway.
  *
  * <p>Commits and their packets can take half of a loop's time, and on a loop with no slack every hop waits far longer than
- * for any batch. So batches move further apart until the loop has slack again. If that is not enough, the kernel also
+ * for any batch. So batches move further apart until the loop has slack again. The kernel then also
  * asks its peers to write less often. Quicker machines would otherwise spend their own slack on packets that it has to read.
  */
 final class Cadence {
@@ -97,22 +97,18 @@ final class Cadence {
         return nanos() == 0 ? 0 : (long) mostStretchedNanos();
     }
 
-    /** How long each peer should leave between its packets. */
+    /** How long each peer should leave between its packets. It is zero unless batches have stretched. */
     long packetGapNanos() {
-        return isShortOfTime() ? (long) (GAP_SHARE * (double) nanos()) : 0;
+        long nanos = nanos();
+        return nanos > LONGEST_NANOS ? (long) (GAP_SHARE * (double) nanos) : 0;
     }
 
     private double stretchedNanos() {
         double mostNanos = mostStretchedNanos();
-        return isShortOfTime()
-                ? Math.clamp((double) usualBusyNanos / STRAINED_SHARE, mostNanos, STRAINED_STRETCH * mostNanos)
-                : Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostNanos);
-    }
-
-    /** Whether the usual limit leaves its loop too little slack, and it has enough distant peers for fewer packets to help. */
-    private boolean isShortOfTime() {
-        double mostNanos = mostStretchedNanos();
-        return mostNanos > LONGEST_NANOS && (double) usualBusyNanos > MOST_BUSY_SHARE * mostNanos;
+        double nanos = Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostNanos);
+        double strainedNanos = Math.min((double) usualBusyNanos / STRAINED_SHARE, STRAINED_STRETCH * mostNanos);
+        // With only a few peers, or only near ones, longer batches would not help.
+        return mostNanos > LONGEST_NANOS ? Math.max(nanos, strainedNanos) : nanos;
     }
 
     private double mostStretchedNanos() {
