@@ -1,9 +1,15 @@
 package dev.vatline.bench.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.vatline.cluster.LocalCluster;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class Poster implements AutoCloseable {
     private static final Pattern RESULT = Pattern.compile("\\{\"result\":([0-9]+)}\\s*");
 
-    private final HttpClient http;
-    private final HttpRequest.Builder blank;
+    private final URI address;
+    private final String authorization;
+    private final HttpConnections connections;
 
     public Poster(LocalCluster cluster) {
-        http = Web.client(cluster);
-        blank = HttpRequest.newBuilder(cluster.nodes().getFirst().web().resolve("/call"))
-                .header("Authorization", Web.authorization(cluster));
+        address = cluster.nodes().getFirst().web().resolve("/call");
+        authorization = Web.authorization(cluster);
+        connections = new HttpConnections(address, Web.authority(cluster));
     }
 
     /**
@@ -28,19 +35,32 @@ public final class Poster implements AutoCloseable {
      * @param arguments in JSON, with commas between them
      */
     public CompletableFuture<Long> call(String vat, String method, String arguments, @Nullable String key) {
-        HttpRequest.Builder request = blank.copy()
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        "{\"vat\":\"" + vat + "\",\"method\":\"" + method + "\",\"arguments\":[" + arguments + "]}"));
-        if (key != null) {
-            request.header("Idempotency-Key", key);
-        }
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                .thenApply(response -> countIn(response.body()));
+        String body = "{\"vat\":\"" + vat + "\",\"method\":\"" + method + "\",\"arguments\":[" + arguments + "]}";
+        return post(address, body, key)
+                .thenCompose(answer -> answer.redirect() == null
+                        ? CompletableFuture.completedFuture(answer)
+                        : post(address.resolve(answer.redirect()), body, key))
+                .thenApply(answer -> countIn(answer.body()));
     }
 
     @Override
     public void close() {
-        http.shutdownNow();
+        connections.close();
+    }
+
+    private CompletableFuture<HttpConnections.Answer> post(URI target, String body, @Nullable String key) {
+        String path = target.getRawPath() + (target.getRawQuery() == null ? "" : "?" + target.getRawQuery());
+        var request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
+        request.headers()
+                .set(HttpHeaderNames.HOST, target.getRawAuthority())
+                .set(HttpHeaderNames.AUTHORIZATION, authorization)
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, request.content().readableBytes());
+        if (key != null) {
+            request.headers().set("Idempotency-Key", key);
+        }
+        return connections.send(request);
     }
 
     private static long countIn(String body) {

@@ -22,7 +22,7 @@ public final class Web {
 
     /** It trusts the cluster's authority alone. */
     static HttpClient client(LocalCluster cluster) {
-        Path authority = Objects.requireNonNull(cluster.operatorOptions().authority());
+        Path authority = authority(cluster);
         try (InputStream file = Files.newInputStream(authority)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
@@ -40,6 +40,10 @@ public final class Web {
         } catch (IOException | GeneralSecurityException error) {
             throw new IllegalStateException("cannot trust " + authority + ": " + error, error);
         }
+    }
+
+    static Path authority(LocalCluster cluster) {
+        return Objects.requireNonNull(cluster.operatorOptions().authority());
     }
 
     static String authorization(LocalCluster cluster) {
