@@ -28,6 +28,11 @@ public record LogTuning(long overlayBytes, long checkpointBytes, long segmentByt
         return 2 * overlayBytes;
     }
 
+    /** Heap for a leader's filter of the keys that one space has on disk. A key takes about a byte. */
+    public long filterBytes() {
+        return overlayBytes / 2;
+    }
+
     /** A larger row never stays in memory after a checkpoint. */
     public int largestResidentRowBytes() {
         return (int) Math.min(overlayBytes / 128, 4 << 10);

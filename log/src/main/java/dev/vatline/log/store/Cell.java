@@ -138,6 +138,11 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return keyTo - keyFrom;
     }
 
+    /** Whether its key is more than two {@linkplain #keyWord words}. Nearly all such keys were chosen by a program or a client. */
+    boolean hasLongKey() {
+        return keyLength() > 1 + 2 * Long.BYTES;
+    }
+
     int valueLength() {
         return valueTo - valueFrom;
     }

@@ -12,10 +12,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves one frozen layer, away from the loop. Its small rows become resident. Large ones become the checkpoint's own rows, and
- * so do whole spaces when the resident rows outgrow their memory. That is a {@link Spill}.
+ * Saves one frozen layer, away from the loop. Its small rows become resident. Large ones become the checkpoint's own rows. So do
+ * those that {@linkplain Scatter scatter}, and whole spaces when the resident rows outgrow their memory. That is a {@link Spill}.
  */
 final class LayerSaver {
+    /** New rows may scatter over one part in this many of the memory for resident rows. */
+    private static final int SCATTERED_SHARE = 16;
+
     private final Layer layer;
     private final Checkpoint checkpoint;
     private final LogTuning tuning;
@@ -54,24 +57,36 @@ final class LayerSaver {
                 spacesOnDisk.set(space);
             }
         });
+        writes.forEach(before.diskKeys::add);
         for (int space = 0; space < ReplicaRows.SPACES; space++) {
             resident.space(space).addWritesSince(before.resident.space(space), writes);
         }
         Mark mark = new Mark(position, members, spacesOnDisk, resident.pageCount());
         writes.addFirst(mark.toCell());
         checkpoint.write(writes);
-        return new SavedRows(checkpoint, mark, resident);
+        before.diskKeys.readMore(checkpoint, tuning);
+        return new SavedRows(checkpoint, mark, resident, before.diskKeys);
     }
 
     private void merge(int space, int largestResidentBytes) {
         List<Cell> toDisk = new ArrayList<>();
         diskChanges.put(space, toDisk);
-        SortedRows rows = before.resident
-                .space(space)
-                .with(
-                        Arrays.asList(layer.sorted(space)),
-                        (old, change) -> replace(old, change, largestResidentBytes, toDisk),
-                        pages);
+        SortedRows earlier = before.resident.space(space);
+        List<Cell> changes = Arrays.asList(layer.sorted(space));
+        BitSet scattered = Scatter.among(changes, earlier, tuning.residentBytes() / SCATTERED_SHARE);
+        List<Cell> toPages = new ArrayList<>(changes.size());
+        for (int index = 0; index < changes.size(); index++) {
+            Cell change = changes.get(index);
+            if (scattered.get(index)) {
+                // It is read several times more, and copies that lie in order miss the cache less.
+                replace(null, change.detached(), 0, toDisk);
+            } else {
+                toPages.add(change);
+            }
+        }
+        SortedRows rows =
+                earlier.with(toPages, (old, change) -> replace(old, change, largestResidentBytes, toDisk), pages);
+        toDisk.sort(null);
         resident = resident.with(space, rows);
     }
 
@@ -90,8 +105,9 @@ final class LayerSaver {
     /** The space's earlier rows go to the disk at once, and its changes go with the rest of the layer. */
     private void spill(int space) {
         resident = resident.with(space, SortedRows.EMPTY);
+        before.resident.space(space).forEach(before.diskKeys::add);
         Mark mark = Spill.of(before.resident.space(space).pages(), checkpoint, before.mark, tuning);
-        before = new SavedRows(checkpoint, mark, before.resident.with(space, SortedRows.EMPTY));
+        before = new SavedRows(checkpoint, mark, before.resident.with(space, SortedRows.EMPTY), before.diskKeys);
         merge(space, 0);
     }
 }

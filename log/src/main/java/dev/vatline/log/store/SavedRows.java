@@ -11,16 +11,18 @@ public final class SavedRows {
     final @Nullable Checkpoint checkpoint;
     final Mark mark;
     final ResidentRows resident;
+    final DiskKeys diskKeys;
 
-    SavedRows(@Nullable Checkpoint checkpoint, Mark mark, ResidentRows resident) {
+    SavedRows(@Nullable Checkpoint checkpoint, Mark mark, ResidentRows resident, DiskKeys diskKeys) {
         this.checkpoint = checkpoint;
         this.mark = mark;
         this.resident = resident;
+        this.diskKeys = diskKeys;
     }
 
     /** For a replica that has no checkpoint yet. */
     public static SavedRows none(Mark origin) {
-        return new SavedRows(null, origin, ResidentRows.NONE);
+        return new SavedRows(null, origin, ResidentRows.NONE, new DiskKeys());
     }
 
     /** Reads the resident rows. If a replica with a larger heap wrote too many, some stop being resident. Blocks. */
@@ -43,7 +45,7 @@ public final class SavedRows {
             throw new DamageException("the checkpoint has %d pages of resident rows, and should have %d"
                     .formatted(pages.size(), current.pages()));
         }
-        return new SavedRows(checkpoint, current, ResidentRows.of(pages));
+        return new SavedRows(checkpoint, current, ResidentRows.of(pages), new DiskKeys());
     }
 
     /** The checkpoint, if a space may have rows there that are not resident. */
@@ -59,8 +61,8 @@ public final class SavedRows {
         if (row != null || disk == null) {
             return row;
         }
-        byte[] key = probe.detachedKey();
-        return new Cell(key, disk.get(key), false);
+        byte[] value = diskKeys.get(probe, disk);
+        return value == null ? null : new Cell(probe.detachedKey(), value, false);
     }
 
     boolean hasSpace(int space) {

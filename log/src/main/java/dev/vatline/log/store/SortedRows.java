@@ -1,6 +1,8 @@
 package dev.vatline.log.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -33,6 +35,23 @@ final class SortedRows implements Iterable<Cell> {
 
     List<RowPage> pages() {
         return Arrays.asList(pages);
+    }
+
+    /** Some changes that belong in one page. */
+    record Share(RowPage page, List<Cell> changes) {}
+
+    /** Divides changes, which are in order, among the pages. With no pages there are no shares. */
+    List<Share> sharesOf(List<Cell> changes) {
+        List<Share> shares = new ArrayList<>();
+        for (int from = 0, to; from < changes.size() && !isEmpty(); from = to) {
+            int page = pageOf(changes.get(from));
+            int found = page + 1 < pages.length
+                    ? Collections.binarySearch(changes, pages[page + 1].firstKey())
+                    : changes.size();
+            to = found < 0 ? ~found : found;
+            shares.add(new Share(pages[page], changes.subList(from, to)));
+        }
+        return shares;
     }
 
     @Nullable

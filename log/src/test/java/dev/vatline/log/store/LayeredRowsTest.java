@@ -91,6 +91,57 @@ final class LayeredRowsTest {
     }
 
     @Test
+    void aRowWithARandomKeyCostsNoMoreAsOthersPileUp() {
+        restart(4 << 20);
+        Random random = new Random(1);
+        for (int round = 0; round < 40; round++) {
+            if (round == 20) {
+                disk.reads = 0;
+                disk.writtenBytes = 0;
+            }
+            for (int count = 0; count < 1000; count++) {
+                byte[] key = longKey(1, random.nextLong());
+                assertThat(store.get(key)).isNull();
+                write(key, randomBytes(random, 30), true);
+            }
+            checkpoint();
+        }
+        assertThat(disk.writtenBytes).isLessThan(20_000 * 40);
+        assertThat(disk.reads).isLessThan(20_000 / 10);
+    }
+
+    /** Filters fill, grow and are read in part. One table's rows scatter, and the other's spill. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void everyRowWithARandomKeyIsFoundUntilItIsDeleted(int seed) {
+        Random random = new Random(seed);
+        List<byte[]> keys = new ArrayList<>();
+        for (int round = 0; round < 24; round++) {
+            if (round % 12 == 0) {
+                restart(4 << 10 << seed);
+            }
+            for (int count = random.nextInt(1000); count > 0; count--) {
+                keys.add(random.nextInt(4) == 0 ? longKey(2, keys.size()) : longKey(1, random.nextLong()));
+                assertThat(store.get(keys.getLast())).isNull();
+                write(keys.getLast(), randomBytes(random, random.nextInt(400)), true);
+                if (random.nextInt(3) == 0) {
+                    write(
+                            keys.get(random.nextInt(keys.size())),
+                            random.nextBoolean() ? null : new byte[count % 9],
+                            true);
+                }
+            }
+            store.freeze(new LogPosition(++index, 1), ORIGIN.members());
+            store.committed(index);
+            while (!offloaded.isEmpty()) {
+                offloaded.remove().run();
+                assertThat(keys).allMatch(key -> Arrays.equals(store.get(key), expected.get(key)));
+            }
+        }
+        assertThat(readAll(store.view())).isEqualTo(show(expected.entrySet()));
+    }
+
+    @Test
     void aCheckpointWritesOnlyThePagesThatChanged() {
         for (int number = 0; number < 20_000; number++) {
             write(key(1, number), new byte[30], true);
@@ -410,6 +461,14 @@ final class LayeredRowsTest {
         return Arrays.copyOf(key, key.length + (random.nextInt(100) == 0 ? 2000 : random.nextInt(2)));
     }
 
+    private static byte[] longKey(long owner, long number) {
+        return ByteBuffer.allocate(20)
+                .put((byte) 7)
+                .putLong(owner)
+                .putLong(number)
+                .array();
+    }
+
     private static byte[] key(int space, int number) {
         return ByteBuffer.allocate(5).put((byte) space).putInt(number).array();
     }
@@ -463,6 +522,7 @@ final class LayeredRowsTest {
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
         int reads;
         int writtenRows;
+        long writtenBytes;
         int writesUntilFailure = -1;
 
         long bytes() {
@@ -497,6 +557,7 @@ final class LayeredRowsTest {
             rows = new TreeMap<>(rows);
             changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
             writtenRows += changes.size();
+            writtenBytes += changes.stream().mapToLong(Change::valueLength).sum();
         }
 
         @Override
