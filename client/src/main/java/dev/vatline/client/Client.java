@@ -55,7 +55,7 @@ public final class Client implements Directory, AutoCloseable {
         waits = new ProgramWaits(session, environment);
         blocks = new Blocks(session.scope);
         offers = new Offers(session, waits);
-        directory = new HostDirectory(session.scope, 0, "");
+        directory = session.scope.directory();
         lifecycle.start();
     }
 

@@ -6,6 +6,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
+import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what the program does to its references into work for the loop. Any thread can use it. */
 final class ClientScope implements Scope {
+    /** Stands for the session's kernel, whichever that is. */
+    private static final int OWN_KERNEL = Names.MAX_KERNELS - 1;
+
     final WorkQueue intake;
     final Holdings holdings;
     final ExportedObjects exports;
 
-    /** The host of the session's kernel, which is the only one that a client calls. */
+    /** The host of the session's kernel, which passes requests on in order. */
     final Held host;
 
     final LateSends late = new LateSends();
@@ -68,13 +72,27 @@ final class ClientScope implements Scope {
         return closed == null ? barrier.saved() : CompletableFuture.failedFuture(Outcomes.toFailure(closed));
     }
 
+    HostDirectory directory() {
+        return new HostDirectory(this, OWN_KERNEL, "");
+    }
+
+    /** Nothing counts the references to a host. */
+    private Held host(long name) {
+        if (Names.maker(name) == OWN_KERNEL) {
+            return host;
+        }
+        Held other = holdings.make(name, null);
+        other.claim.kernelName = name;
+        return other;
+    }
+
     Caller caller() {
         return callers.get();
     }
 
     @Override
     public NameHandle handle(long name) {
-        Held held = Names.isHost(name) ? host : holdings.find(name);
+        Held held = Names.isHost(name) ? host(name) : holdings.find(name);
         if (held == null) {
             held = caller().mentioned(name);
         }

@@ -5,7 +5,6 @@ import dev.vatline.api.Promise;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
-import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -123,7 +122,7 @@ final class Lifecycle {
         scout = asking;
         var _ = asking.ended.thenRun(() -> scout = asking.equals(scout) ? null : scout);
         asking.start();
-        Promise<Integer> kernel = new HostDirectory(asking.scope, 0, "").claimSession(name);
+        Promise<Integer> kernel = asking.scope.directory().claimSession(name);
         Held answer = asking.scope.own(Objects.requireNonNull(References.handleOf(kernel)));
         var _ = answer.whenSettled()
                 .thenRun(() -> session.onLoop(() -> {

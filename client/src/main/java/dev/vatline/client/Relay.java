@@ -66,7 +66,7 @@ public final class Relay {
         // The rest is for the acts around the values, and for earlier requests in the same packet.
         session.binder.mostValueBytes = mostPacketBytes / 4L * 3;
         lifecycle = new Lifecycle(options, environment, session);
-        directory = new HostDirectory(session.scope, 0, "");
+        directory = session.scope.directory();
         lifecycle.start();
         lifecycle.limitStart();
     }
@@ -86,6 +86,11 @@ public final class Relay {
 
     public FrontDesk frontDesk() {
         return directory.frontDesk();
+    }
+
+    /** That of any kernel's host. Requests to different hosts have no order. */
+    public FrontDesk frontDesk(int kernel) {
+        return new HostDirectory(session.scope, kernel, "").frontDesk();
     }
 
     /** As {@link Client#together}. */

@@ -5,7 +5,6 @@ import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
-import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.service.WorkerDesk.Job;
@@ -79,9 +78,7 @@ public final class Worker {
         Worker worker = new Worker(session, loop, atOnce, posts, attempts);
         var _ = session.ended.thenAccept(worker::fail);
         session.onLoop(() -> worker.ask(
-                () -> Promise.of(
-                        new HostDirectory(session.scope, 0, "").frontDesk().joinService(service)),
-                joined -> {
+                () -> Promise.of(session.scope.directory().frontDesk().joinService(service)), joined -> {
                     worker.desk = joined;
                     worker.exchangeIfDue();
                 }));

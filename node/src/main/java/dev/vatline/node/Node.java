@@ -185,6 +185,11 @@ public final class Node implements Acceptor {
         return control.incarnations().own();
     }
 
+    /** The kernels, as its hosts see them. */
+    public Topology topology() {
+        return self;
+    }
+
     /** The newest charter that this node has. */
     public Charter charter() {
         return self.charter();

@@ -15,6 +15,21 @@ public interface Topology {
         return shard;
     }
 
+    /** Saved rows depend on this, so it can never change. {@code String.hashCode} is fixed by its specification. */
+    static long hash(String name) {
+        long mixed = name.hashCode() * 0x9E37_79B9_7F4A_7C15L;
+        return ((mixed ^ (mixed >>> 32)) * 0xD6E8_FEB8_6659_FD93L) >>> 24;
+    }
+
+    default int shardOf(String name) {
+        return Math.floorMod(hash(name), shards());
+    }
+
+    /** The kernel whose host has a name's row. */
+    default int kernelOfName(String name) {
+        return kernelOfShard(shardOf(name));
+    }
+
     default boolean isAbandoned(int kernel) {
         return false;
     }

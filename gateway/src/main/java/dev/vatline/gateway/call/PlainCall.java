@@ -36,6 +36,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat, and its caller
@@ -146,7 +148,7 @@ public final class PlainCall {
     /** Returns the first result and the last. */
     private List<Promise<?>> send(Order order) {
         List<Promise<?>> results = new ArrayList<>();
-        Remote target = relay.frontDesk().lookup(order.vat, "");
+        Remote target = call.shardOf(order.vat).lookupUnordered(order.vat);
         for (Hop hop : order.hops) {
             results.add(References.call(target, hop.method, JsonValues.link(hop.arguments, relay.frontDesk())));
             target = results.getLast();
@@ -164,9 +166,11 @@ public final class PlainCall {
             meaning.add(List.of(hop.method, hop.arguments));
         }
         // Format 1 saved only the second.
-        String fingerprint =
-                Tokens.digest(JsonValues.writeSorted(meaning)) + " " + Tokens.digest(JsonValues.write(meaning));
-        return relay.frontDesk().callOnce(once, fingerprint, order.vat, messages);
+        String fingerprint = Stream.of(JsonValues.writeSorted(meaning), JsonValues.write(meaning))
+                .distinct()
+                .map(Tokens::digest)
+                .collect(Collectors.joining(" "));
+        return call.shardOf(once).callOnce(once, fingerprint, order.vat, messages);
     }
 
     private void answer(Promise<FrontDesk.Keyed> keyed) {

@@ -31,7 +31,7 @@ public record ResendGuard(
             Idempotency-Key to /call","certainty":"NOT_RUN","origin":"gateway"}}
             """.getBytes(StandardCharsets.UTF_8);
 
-    private static final Pattern TICKET = Pattern.compile("(\\d{1,5})\\.(\\d{1,19})");
+    private static final Pattern TICKET = Pattern.compile("(\\d{1,5})\\.(\\d{1,19})\\.(\\d{1,2})");
 
     @Override
     public CompletionStage<HttpReply> handle(Request request) {
@@ -46,41 +46,31 @@ public record ResendGuard(
     private CompletionStage<HttpReply> redirect(Request request) {
         request.body().release();
         var call = new SharedCall(request, sessions);
-        call.whenThereIsRoom(() -> {
-            Promise<Ticket> ticket = call.hold(call.relay().frontDesk().newTicket());
-            call.whenSettled(
-                    ticket,
-                    () -> answer(
-                            call,
-                            ticket.failure()
-                                    .map(failure -> refusal.apply(
-                                            request,
-                                            new Failure(
-                                                    Failure.Certainty.NOT_RUN,
-                                                    "Unavailable",
-                                                    failure.message(),
-                                                    "gateway")))
-                                    .orElseGet(() -> HttpReply.of(307, HttpReply.JSON, REDIRECTED)
-                                            .with("Location", location(request, ticket.get()))
-                                            .now())));
-        });
+        call.whenThereIsRoom(() ->
+                call.session().newTickets().ask(call, request, ticket -> answer(call, redirect(request, ticket))));
         return call.reply();
+    }
+
+    private CompletionStage<HttpReply> redirect(Request request, Promise<Ticket> ticket) {
+        return ticket.failure()
+                .map(failure -> refusal.apply(
+                        request, new Failure(Failure.Certainty.NOT_RUN, "Unavailable", failure.message(), "gateway")))
+                .orElseGet(() -> HttpReply.of(307, HttpReply.JSON, REDIRECTED)
+                        .with("Location", location(request, ticket.get()))
+                        .now());
     }
 
     private CompletionStage<HttpReply> use(Request request, Ticket ticket) {
         var call = new SharedCall(request, sessions);
         call.giveWayWith(() -> Rejection.overloaded().ofPossibleCopy());
-        call.whenThereIsRoom(() -> {
-            Promise<Boolean> isFirst = call.hold(call.relay().frontDesk().useTicket(ticket));
-            call.whenSettled(isFirst, () -> {
-                call.handOver();
-                answer(
-                        call,
-                        isFirst.succeeded() && isFirst.get()
-                                ? handler.handle(request)
-                                : refusal.apply(request, notRunAgain(isFirst)));
-            });
-        });
+        call.whenThereIsRoom(() -> call.session().usedTickets(ticket.kernel()).ask(call, ticket, isFirst -> {
+            call.handOver();
+            answer(
+                    call,
+                    isFirst.succeeded() && isFirst.get()
+                            ? handler.handle(request)
+                            : refusal.apply(request, notRunAgain(isFirst)));
+        }));
         return call.reply();
     }
 
@@ -106,7 +96,8 @@ public record ResendGuard(
     private static String location(Request request, Ticket ticket) {
         String path = request.path();
         String name = request.header("origin") == null ? path.substring(path.lastIndexOf('/') + 1) : "";
-        return name + "?" + Request.TICKET_PARAMETER + "=" + ticket.kernel() + "." + ticket.number();
+        return name + "?" + Request.TICKET_PARAMETER + "=" + ticket.kernel() + "." + ticket.book() + "."
+                + ticket.page();
     }
 
     private static Ticket parse(String text) {
@@ -114,6 +105,9 @@ public record ResendGuard(
         if (!parts.matches()) {
             throw new Rejection(400, "BadRequest", "this is not a ticket that a node gave");
         }
-        return new Ticket(Integer.parseInt(parts.group(1)), Long.parseUnsignedLong(parts.group(2)));
+        return new Ticket(
+                Integer.parseInt(parts.group(1)),
+                Long.parseUnsignedLong(parts.group(2)),
+                Integer.parseInt(parts.group(3)));
     }
 }

@@ -8,6 +8,7 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
+import dev.vatline.values.directory.FrontDesk;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,15 @@ public final class SharedCall {
 
     public Relay relay() {
         return relay;
+    }
+
+    /** As {@link WebSessions.Shared#shardOf}. */
+    public FrontDesk shardOf(String name) {
+        return session.shardOf(name);
+    }
+
+    WebSessions.Shared session() {
+        return session;
     }
 
     public CompletableFuture<HttpReply> reply() {
@@ -87,7 +97,8 @@ public final class SharedCall {
         relay.whenSettled(handle(promise), () -> guard(task));
     }
 
-    private void guard(Runnable task) {
+    /** Runs a task unless the caller has gone. What it throws is the reply. */
+    void guard(Runnable task) {
         try {
             if (!reply.isDone()) {
                 task.run();

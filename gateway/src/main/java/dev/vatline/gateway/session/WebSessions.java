@@ -9,7 +9,10 @@ import dev.vatline.node.WebPort;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +34,8 @@ public final class WebSessions {
         private final Key key;
         private final CallerMemory.Share share;
         private final UnsentAnswers.Account unsent = answers.new Account();
+        private final Map<Integer, TicketQueue<Ticket, Boolean>> usedTickets = new HashMap<>();
+        private final TicketQueue<Request, Ticket> newTickets;
         private boolean holdsBack;
         private int users;
         private Loop.Timer expiry = () -> {};
@@ -40,6 +45,7 @@ public final class WebSessions {
             this.loop = request.loop();
             this.key = key;
             share = memory.share();
+            newTickets = new TicketQueue<>(relay, requests -> relay.frontDesk().newTickets(requests.size()));
             relay.whenEnded(_ -> {
                 shared.remove(key, this);
                 share.close();
@@ -48,6 +54,23 @@ public final class WebSessions {
 
         public Relay relay() {
             return relay;
+        }
+
+        /** The host that has a vat's name or a key. Asking it saves a turn, though any other would pass the request on. */
+        FrontDesk shardOf(String name) {
+            return relay.frontDesk(site.node().topology().kernelOfName(name));
+        }
+
+        TicketQueue<Request, Ticket> newTickets() {
+            return newTickets;
+        }
+
+        /** Each kernel has its own, so one that is down holds up no other's. Made-up numbers share one. */
+        TicketQueue<Ticket, Boolean> usedTickets(int kernel) {
+            return usedTickets.computeIfAbsent(
+                    kernel < site.node().topology().regions().size() ? kernel : -1,
+                    known -> new TicketQueue<>(
+                            relay, tickets -> relay.frontDesk().useTickets(known, tickets)));
         }
 
         public boolean hasRoomForAnswer(int bytes) {

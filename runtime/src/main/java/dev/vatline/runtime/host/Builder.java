@@ -157,7 +157,7 @@ record Builder(
     }
 
     private int shardKernel(String name) {
-        return hosts.topology().kernelOfShard(hosts.shardNumber(name));
+        return hosts.topology().kernelOfName(name);
     }
 
     /** Leaves one that has been started since. */

@@ -10,6 +10,7 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.FrontDesk.Keyed;
+import dev.vatline.values.directory.FrontDesk.Ticket;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
@@ -120,6 +121,9 @@ interface Calls {
 
     /** At the key's shard. */
     interface OfKeyedCalls {
+        Promise<Keyed> callVatUnlessKnown(KeyedCalls.Key key, String fingerprint, String vat, List<Packed> messages);
+
+        /** Only formats 1 to 3 sent this. They looked the vat up for every attempt. */
         Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 
         Promise<Optional<Keyed>> findKey(KeyedCalls.Key key);
@@ -155,6 +159,9 @@ interface Calls {
 
     interface OfTickets {
         /** At the ticket's kernel. */
+        Promise<List<Boolean>> takeTickets(String holder, List<Ticket> tickets);
+
+        /** Only format 3 sent this. */
         Promise<Boolean> takeTicket(String holder, long number);
     }
 

@@ -73,11 +73,15 @@ record Hosts(
 
     /** The host that has a name's row. */
     Host shardOf(String name) {
-        return at(topology.kernelOfShard(shardNumber(name)));
+        return at(topology.kernelOfName(name));
+    }
+
+    boolean has(String name) {
+        return topology.kernelOfName(name) == ownKernel();
     }
 
     int shardNumber(String name) {
-        return Math.floorMod(hash(name), topology.shards());
+        return topology.shardOf(name);
     }
 
     <T> List<T> askEveryShard(Function<Host, T> question) {
@@ -126,7 +130,7 @@ record Hosts(
                     + new TreeSet<>(stayingKernels().mapToObj(this::regionOf).toList()));
         }
         // With no region and no growth this is the name's shard, so a lookup adds no hop.
-        return candidates[Math.floorMod(hash(name), candidates.length)];
+        return candidates[Math.floorMod(Topology.hash(name), candidates.length)];
     }
 
     /** A retired kernel keeps its host, and so does an alias. */
@@ -158,11 +162,5 @@ record Hosts(
 
     long nameOf(Remote reference) {
         return References.exported(reference, scope).name();
-    }
-
-    /** Saved rows depend on this, so it can never change. {@code String.hashCode} is fixed by its specification. */
-    private static long hash(String name) {
-        long mixed = name.hashCode() * 0x9E37_79B9_7F4A_7C15L;
-        return ((mixed ^ (mixed >>> 32)) * 0xD6E8_FEB8_6659_FD93L) >>> 24;
     }
 }

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,10 +75,22 @@ public record KeyedCalls(
     }
 
     @Override
+    public Promise<Keyed> callVatUnlessKnown(Key key, String fingerprint, String vat, List<Packed> messages) {
+        return unlessKnown(
+                key,
+                fingerprint,
+                () -> call(key, fingerprint, hosts.shardOf(vat).find(vat, Reach.UNLIMITED), messages));
+    }
+
+    @Override
     public Promise<Keyed> callUnlessKnown(Key key, String fingerprint, Remote target, List<Packed> messages) {
+        hosts.after(target).lookedUpAgain();
+        return unlessKnown(key, fingerprint, () -> call(key, fingerprint, target, messages));
+    }
+
+    private Promise<Keyed> unlessKnown(Key key, String fingerprint, Supplier<Keyed> call) {
         AnsweredKeys.Answer answer = answered.find(key);
         if (answer != null && answer.isFor(digests(fingerprint))) {
-            hosts.after(target).lookedUpAgain();
             return Promise.of(resultsOf(answer));
         } else if (answer != null) {
             throw new KeyReused(key.key);
@@ -85,11 +98,10 @@ public record KeyedCalls(
         First first = firsts.get(key);
         if (first == null) {
             Refusal refusal = lost.refusalOfKey(key.key);
-            return refusal == null ? Promise.of(call(key, fingerprint, target, messages)) : Promise.failed(refusal);
+            return refusal == null ? Promise.of(call.get()) : Promise.failed(refusal);
         } else if (Collections.disjoint(digests(first.fingerprint), digests(fingerprint))) {
             throw new KeyReused(key.key);
         }
-        hosts.after(target).lookedUpAgain();
         return Promise.of(resultsOf(key, first));
     }
 

@@ -43,6 +43,8 @@ record Reception(
         HostAuditLog auditLog,
         ShownReferences shown,
         Tickets tickets,
+        Shard ownShard,
+        KeyedCalls ownKeys,
         Hosts hosts)
         implements FrontDesk, Calls.OfReception, Steps.OfReception {
     private static final int MOST_VATS_LISTED = 1000;
@@ -55,6 +57,12 @@ record Reception(
     @Override
     public Remote lookup(String name, String caller) {
         return shardToLookUp(name).find(name, reachOf(caller));
+    }
+
+    @Override
+    public Remote lookupUnordered(String name) {
+        Host shard = shardToLookUp(name);
+        return (hosts.has(name) ? ownShard : shard).find(name, Reach.UNLIMITED);
     }
 
     @Override
@@ -210,18 +218,16 @@ record Reception(
     }
 
     @Override
-    public Promise<Ticket> newTicket() {
-        return tickets.issue(holder());
+    public Promise<List<Ticket>> newTickets(int count) {
+        return tickets.issue(holder(), count);
     }
 
     @Override
-    public Promise<Boolean> useTicket(Ticket ticket) {
-        if (ticket.kernel() == hosts.ownKernel()) {
-            return tickets.takeTicket(holder(), ticket.number());
-        }
-        boolean isKnown = ticket.kernel() >= 0
-                && ticket.kernel() < hosts.topology().regions().size();
-        return isKnown ? hosts.at(ticket.kernel()).takeTicket(holder(), ticket.number()) : Promise.of(false);
+    public Promise<List<Boolean>> useTickets(int kernel, List<Ticket> used) {
+        boolean isOther = kernel != hosts.ownKernel()
+                && kernel >= 0
+                && kernel < hosts.topology().regions().size();
+        return (isOther ? hosts.at(kernel) : tickets).takeTickets(holder(), used);
     }
 
     @Override
@@ -241,8 +247,8 @@ record Reception(
                 throw new Refusals.NotAllowed(objection);
             }
         }
-        return hosts.shardOf(key)
-                .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
+        Calls.OfKeyedCalls keys = hosts.has(key) ? ownKeys : hosts.shardOf(key);
+        return keys.callVatUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, vat, messages);
     }
 
     @Override

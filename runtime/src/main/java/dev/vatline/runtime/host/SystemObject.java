@@ -76,6 +76,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var answered = new AnsweredKeys(keys, hosts);
         var lost = new LostKeys(lostKeys, hosts);
         var shard = new Shard(vats, queues, moves, ends, neighbours, hosts);
+        var keyed = new KeyedCalls(keyedCalls, failuresShown, answered, lost, references, hosts);
         var loading = new Loading(gates, cache, hosts);
         var builder = new Builder(installed, jars, fetching, loading, hosts);
         var adopting = new Adopting(adopters, builder, hosts);
@@ -84,10 +85,10 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var registry = new Registry(
                 programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, versions, hosts);
         return List.of(
-                new Reception(installed, changesSent, audit, references, unused, hosts),
+                new Reception(installed, changesSent, audit, references, unused, shard, keyed, hosts),
                 shard,
                 builder,
-                new KeyedCalls(keyedCalls, failuresShown, answered, lost, references, hosts),
+                keyed,
                 new SessionNames(sessions, sessionClaims, sessionsByHolder, sessionsCountedSince, lost, hosts),
                 new Neighbours(shard),
                 new ServiceNames(services, shard),

@@ -23,11 +23,17 @@ import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key lasts for as long as its call is unanswered, and then for its whole lifetime. */
 class KeyLifetimeTest {
@@ -114,15 +120,46 @@ class KeyLifetimeTest {
                 .settings(new Settings(32_768, 100, 900, 600_000, 600_000, keySeconds * 1000L))
                 .start();
         Client caller = brief.client("east");
-        Ticket timely = caller.await(caller.frontDesk().newTicket());
-        Ticket late = caller.await(caller.frontDesk().newTicket());
+        List<Ticket> book = caller.await(caller.frontDesk().newTickets(2));
+        Ticket timely = book.getFirst();
+        Ticket late = book.getLast();
 
         brief.run(Duration.ofSeconds(ticketSeconds - 2));
-        assertThat(caller.await(caller.frontDesk().useTicket(timely))).isTrue();
+        assertThat(use(caller, timely)).containsExactly(true);
         brief.run(Duration.ofSeconds(4));
 
         assertThat(brief.census().continuations()).isZero();
-        assertThat(caller.await(caller.frontDesk().useTicket(late))).isFalse();
+        assertThat(use(caller, late)).containsExactly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 63, 64})
+    void eachTicketOfABookIsGoodOnceAtAnyKernel(int count) {
+        List<Ticket> issued = new ArrayList<>(client.await(client.frontDesk().newTickets(count)));
+        issued.addAll(client.await(client.frontDesk().newTickets(count)));
+        Ticket first = issued.getFirst();
+        Ticket pastTheEnd = new Ticket(first.kernel(), first.book(), count);
+        Set<Ticket> unused = new HashSet<>(issued);
+        List<Client> users = world.kernelIds().stream()
+                .map(kernel -> world.clientProcess("user-" + kernel, "east", options -> options.onKernel(kernel))
+                        .client())
+                .toList();
+
+        for (Random random = new Random(count); !unused.isEmpty(); ) {
+            Ticket[] some = Stream.generate(
+                            () -> random.nextInt(9) == 0 ? pastTheEnd : issued.get(random.nextInt(issued.size())))
+                    .limit(random.nextInt(1, 20))
+                    .toArray(Ticket[]::new);
+            assertThat(use(users.get(random.nextInt(users.size())), some))
+                    .isEqualTo(Stream.of(some).map(unused::remove).toList());
+        }
+
+        world.settle();
+        assertThat(world.census().continuations()).isZero();
+    }
+
+    private static List<Boolean> use(Client caller, Ticket... tickets) {
+        return caller.await(caller.frontDesk().useTickets(tickets[0].kernel(), List.of(tickets)));
     }
 
     @ParameterizedTest

@@ -38,9 +38,15 @@ public interface FrontDesk extends Remote {
     record Unheld(byte[] bytes, List<Long> names) {}
 
     /** Leave to run one request, which its kernel takes back when it is used. */
-    record Ticket(int kernel, long number) {}
+    record Ticket(int kernel, long book, int page) {}
+
+    /** The most tickets that are given out together. They share one row and one timer. */
+    int BOOK_TICKETS = Long.SIZE;
 
     Remote lookup(String name, String caller);
+
+    /** A client's lookup that may overtake its earlier requests. If this host has the name, that saves a turn. */
+    Remote lookupUnordered(String name);
 
     Remote create(Order order, boolean mayExist, String caller);
 
@@ -100,11 +106,11 @@ public interface FrontDesk extends Remote {
     /** A reference that {@link #keepShown} has kept for the caller's holder, by its name with its mark. */
     Remote shown(String name);
 
-    /** A ticket of the caller's own kernel, for the caller's holder. It lasts as long as a key, but from one to ten minutes. */
-    Promise<Ticket> newTicket();
+    /** Tickets of the caller's own kernel, for the caller's holder. They last as long as a key, but from one to ten minutes. */
+    Promise<List<Ticket>> newTickets(int count);
 
-    /** True the first time, and false once the ticket is used or out of date. */
-    Promise<Boolean> useTicket(Ticket ticket);
+    /** For each of one kernel's tickets: true the first time, and false once it is used or out of date. */
+    Promise<List<Boolean>> useTickets(int kernel, List<Ticket> tickets);
 
     /**
      * Checks a jar and stores it. The result comes once every kernel that runs the program has switched to it.
