@@ -557,7 +557,10 @@ final class LayeredRowsTest {
             rows = new TreeMap<>(rows);
             changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
             writtenRows += changes.size();
-            writtenBytes += changes.stream().mapToLong(Change::valueLength).sum();
+            writtenBytes += changes.stream()
+                    .map(Change::value)
+                    .mapToLong(value -> value == null ? 0 : value.length)
+                    .sum();
         }
 
         @Override
