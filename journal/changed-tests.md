@@ -639,3 +639,6 @@ The random runs with a quota now start their tenants once every node has it. Abo
 `LateRelayTest` demanded that the second call run, after the first or without it. But nobody can tell its caller that the first has run. It now demands that the second is stranded, and that all others run once and in order.
 
 `WebPortIT.aNodeThatIsToldToStop*` waits for its call's own effect, and [no longer for a count of promises](bugs/a-test-that-never-ended.md). Its demands are the same.
+
+The simulated network no longer lets a new process accept a connection from one that died before it began, which TLS makes impossible. In seed 840458, with one replica and every folder emptied, such a check-in told the only keeper that the cluster existed.
+Its sender had not yet heard that one kernel had begun, so that kernel was founded again. The run's check is the same. A real node that keeps such a folder while all others are empty does the same, since then [nobody remembers](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost) that kernel.

@@ -28,6 +28,10 @@ final class Socket implements Accepted {
     private @Nullable Socket other;
     private @Nullable Loop loop;
     private @Nullable Listener listener;
+
+    /** For the accepting end: who listened here when it was dialled. */
+    private Host.@Nullable Listening dialled;
+
     private boolean closed;
     private boolean held;
     private boolean isRetryDue;
@@ -48,6 +52,7 @@ final class Socket implements Accepted {
         Socket far = new Socket(network, to);
         near.other = far;
         far.other = near;
+        far.dialled = to.listening();
         near.loop = loop;
         near.listener = listener;
         from.sockets().add(near);
@@ -190,7 +195,10 @@ final class Socket implements Accepted {
 
     private void accept(Precedence precedence) {
         Host.Listening listening = host.listening();
-        if (listening == null || closed) {
+        // A handshake needs both ends alive at once, so a new process never hears from one that died before it began.
+        boolean isOrphan = other().closed && !Objects.equals(listening, dialled);
+        dialled = null;
+        if (listening == null || closed || isOrphan) {
             closed = true;
             tellOther("the connection was refused");
             return;

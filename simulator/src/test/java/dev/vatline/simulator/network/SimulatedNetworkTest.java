@@ -125,6 +125,17 @@ class SimulatedNetworkTest {
     }
 
     @Test
+    void aNewProcessHearsNothingFromOneThatDiedBeforeItBegan() {
+        send(1);
+        east.processDied();
+        west.processDied();
+        west.listen(Host.addressOf("west"), new SimulatedProcess(timeline, 0).newLoop(), _ -> atWest);
+        runSeconds(1);
+
+        assertThat(atWest.packets).isEmpty();
+    }
+
+    @Test
     void badWeatherKeepsOrdinaryPacketsInOrder() {
         network.setWeather(new Weather(Duration.ofMillis(30), 0.2, 0.2, 0.2));
         List<Integer> sent = IntStream.range(0, 100).boxed().toList();
