@@ -102,7 +102,11 @@ public record Incidents(
 
     /** Deals with each where it was seen, and then with those that have moved with their vats since. */
     private long follow(Decide.Action action, long[] ids, Map<Long, Integer> seen, String reason) {
-        long count = decide(action, ids, id -> seen.getOrDefault(id, Names.maker(id)), reason);
+        LongToIntFunction kernelOf = id -> seen.getOrDefault(id, Names.maker(id));
+        long[] surviving = Arrays.stream(ids)
+                .filter(id -> !probe.isAbandoned(kernelOf.applyAsInt(id)))
+                .toArray();
+        long count = decide(action, surviving, kernelOf, reason);
         if (count == ids.length) {
             return count;
         }

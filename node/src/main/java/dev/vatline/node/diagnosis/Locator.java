@@ -128,11 +128,14 @@ final class Locator {
     }
 
     long vatOf(long object) {
-        Fact.Exported export = probe.first(
-                Names.maker(object),
-                Query.of(Range.row(Space.EXPORTS, object, 0), Range.row(Space.DEPARTED_OBJECTS, object, 0)),
-                Fact.Exported.class);
-        return export == null ? Names.systemVat(Names.maker(object)) : export.vat();
+        int maker = Names.maker(object);
+        Query rows = Query.of(Range.row(Space.EXPORTS, object, 0), Range.row(Space.DEPARTED_OBJECTS, object, 0))
+                .atMost(1);
+        Found<Fact.Exported> export = probe.find(
+                probe.isAbandoned(maker) ? probe.everywhere(rows) : Map.of(maker, rows),
+                Fact.Exported.class,
+                (_, _) -> true);
+        return export == null ? Names.systemVat(maker) : export.fact().vat();
     }
 
     Fact.@Nullable Hosted vat(long id) {

@@ -144,6 +144,13 @@ public final class Probe {
 
     /** A vat that has not moved costs one question. */
     Fact.@Nullable Hosted vat(long id) {
+        if (isAbandoned(Names.maker(id))) {
+            Found<Fact.Hosted> moved =
+                    find(everywhere(Query.of(Range.row(Space.VATS, id, 0))), Fact.Hosted.class, (_, _) -> true);
+            homes.put(id, moved == null ? Names.maker(id) : moved.kernel());
+            return moved == null ? null : moved.fact();
+        }
+
         Query either = Query.of(Range.row(Space.VATS, id, 0), Range.row(Space.WHEREABOUTS, id, 0));
         Fact found = first(Names.maker(id), either, Fact.class);
         if (found instanceof Fact.Whereabouts(int kernel)) {
@@ -157,6 +164,15 @@ public final class Probe {
     /** The kernel that has what an id or a row says is in another: that one, or its heir. */
     int serving(int kernel) {
         return reports.map().successorOf(kernel);
+    }
+
+    /** Such a kernel has no rows, so what has left it must be looked for everywhere. */
+    boolean isAbandoned(int kernel) {
+        return reports.map().isAbandoned(serving(kernel));
+    }
+
+    boolean awaitsRepairs() {
+        return !reports.map().unrepaired().isEmpty();
     }
 
     boolean isSilent(int kernel) {
@@ -197,6 +213,10 @@ public final class Probe {
     /** A kernel and where it runs, such as {@code kernel 3 (us-1)}. */
     String site(int named) {
         int kernel = serving(named);
+        if (isAbandoned(kernel)) {
+            return "kernel " + kernel + " (abandoned)";
+        }
+
         Health.Lead lead = health.lead(kernel);
         return "kernel " + kernel
                 + (lead == null ? "" : " (" + reports.map().node(lead.node()).name() + ")");
@@ -300,6 +320,10 @@ public final class Probe {
 
     private void examine(
             int kernel, Query query, QuestionQueue queue, long lastRow, BiPredicate<Integer, Fact> isLast) {
+        if (isAbandoned(kernel)) {
+            return;
+        }
+
         queue.add(() -> askLater(kernel, new AdminRequest.Examine(kernel, query)), reply -> {
             if (reply instanceof AdminReply.Unavailable) {
                 silent.add(kernel);

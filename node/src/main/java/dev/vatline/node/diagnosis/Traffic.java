@@ -83,7 +83,9 @@ record Traffic(Probe probe, Locator locator, Trail trail) {
                     kernel,
                     Names.NONE,
                     null,
-                    "it is not at rest in any kernel, so it is moving or has just settled: ask again");
+                    probe.awaitsRepairs()
+                            ? "no surviving kernel has it at rest. If it was lost, it fails by the end of `vatline abandon`"
+                            : "it is not at rest in any kernel, so it is moving or has just settled: ask again");
         }
         probe.silentKernels().stream().limit(SHOWN).forEach(this::silent);
     }

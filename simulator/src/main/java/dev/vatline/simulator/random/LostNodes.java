@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
@@ -9,6 +10,9 @@ import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Zones;
+import dev.vatline.node.diagnosis.Cycles;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.oracle.Event;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
@@ -122,6 +126,16 @@ final class LostNodes {
         }
         if (goesOn) {
             world.kernelIds().forEach(kernel -> visit(kernel, survivors));
+        }
+        diagnose(survivors);
+    }
+
+    /** An operator's questions are answered, though ids may name lost kernels. */
+    private void diagnose(Set<String> survivors) {
+        Probe probe = new Probe(world.operator(SURVIVOR), world::await, (_, _) -> {});
+        var _ = Cycles.find(probe, new Cycles.Search(dice.nextLong(), Long.MAX_VALUE), 1);
+        for (String vat : survivors) {
+            var _ = VatContents.of(probe, vat, new VatContents.Selection(1, Names.NONE, Names.NONE));
         }
     }
 
