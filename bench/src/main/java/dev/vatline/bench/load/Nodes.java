@@ -5,6 +5,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
 import java.io.File;
+import java.io.FileFilter;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -62,13 +63,18 @@ public final class Nodes {
 
     /** A file or folder that the node deletes meanwhile counts as empty. */
     public static long diskBytes(LocalNode node) {
-        return bytes(node.dataFolder().toFile());
+        return bytes(node.dataFolder().toFile(), _ -> true);
     }
 
-    private static long bytes(File file) {
-        File[] children = file.listFiles();
+    /** Leaves out the segments of its logs, which grow until each checkpoint. */
+    public static long diskBytesWithoutLogs(LocalNode node) {
+        return bytes(node.dataFolder().toFile(), file -> !file.getName().startsWith("log-"));
+    }
+
+    private static long bytes(File file, FileFilter counted) {
+        File[] children = file.listFiles(counted);
         return children == null
                 ? file.length()
-                : Stream.of(children).mapToLong(Nodes::bytes).sum();
+                : Stream.of(children).mapToLong(child -> bytes(child, counted)).sum();
     }
 }

@@ -36,7 +36,7 @@ public final class Soak {
     /** What to run. Up to {@code overlap} faults come at once. */
     public record Settings(int nodes, Duration length, double jobsPerSecond, int overlap, long seed) {}
 
-    private record Sample(long entries, long heapBytes, long diskBytes) {}
+    private record Sample(long entries, long heapBytes, long diskBytes, long bytesWithoutLogs) {}
 
     private static final int TRADERS_PER_KERNEL = 2;
     private static final double DELAY_MILLIS = 40;
@@ -122,6 +122,8 @@ public final class Soak {
         judge("entries", Sample::entries);
         judge("heap_bytes", Sample::heapBytes);
         judge("disk_bytes", Sample::diskBytes);
+        // Logs are nearly all of the disk, so they would hide a leak of rows.
+        judge("disk_without_logs_bytes", Sample::bytesWithoutLogs);
         checkAtRest();
         return figures;
     }
@@ -168,7 +170,8 @@ public final class Soak {
         var sample = new Sample(
                 total(Soak::entries),
                 heapBytes / spared.size(),
-                cluster.nodes().stream().mapToLong(Nodes::diskBytes).sum());
+                cluster.nodes().stream().mapToLong(Nodes::diskBytes).sum(),
+                cluster.nodes().stream().mapToLong(Nodes::diskBytesWithoutLogs).sum());
         samples.add(sample);
         progress.accept("%d entries, %.1f MiB of live heap a node, %d MiB of disk; %d outcomes checked, %d wrong"
                 .formatted(
