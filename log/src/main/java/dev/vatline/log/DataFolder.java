@@ -62,7 +62,7 @@ public final class DataFolder implements AutoCloseable {
     /** Lets a reader see a folder without making or changing any file. Returns nothing if a node has it open. */
     public static <T> Optional<T> peek(Path existing, Function<Storage, T> reader) {
         if (!Files.exists(existing.resolve(LOCK_FILE))) {
-            return Optional.of(reader.apply(new Storage(new RealDisk(existing), new RocksCheckpoints())));
+            return Optional.of(reader.apply(unlocked(existing)));
         }
         DataFolder locked;
         try {
@@ -73,6 +73,11 @@ public final class DataFolder implements AutoCloseable {
         try (locked) {
             return Optional.of(reader.apply(locked.storage));
         }
+    }
+
+    /** As {@link Storage#load}, even while a node has the folder open, since such a file is replaced whole. */
+    public static byte @Nullable [] load(Path existing, String name) {
+        return unlocked(existing).load(name);
     }
 
     public Storage storage() {
@@ -88,6 +93,10 @@ public final class DataFolder implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot unlock " + path, e);
         }
+    }
+
+    private static Storage unlocked(Path existing) {
+        return new Storage(new RealDisk(existing), new RocksCheckpoints());
     }
 
     private static DataFolder lock(Path given, @Nullable Injection injection) {

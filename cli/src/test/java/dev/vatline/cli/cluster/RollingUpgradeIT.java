@@ -78,6 +78,10 @@ class RollingUpgradeIT {
                     .isEqualTo(5);
             assertThat(Files.readString(first.logFile()) + Files.readString(second.logFile()))
                     .contains("Reading version 5 from a peer", "Reading version 5 from a client");
+
+            Launcher.Ran tooLate = old.run("node --check " + first.configFile());
+            assertThat(tooLate.output()).contains("Run a later release");
+            assertThat(tooLate.exitCode()).isOne();
         }
         cluster.killAll();
         assertThat(cluster.nodes())
@@ -100,6 +104,7 @@ class RollingUpgradeIT {
     }
 
     private void restart(LocalNode node, Launcher release) throws Exception {
+        release.succeed("node --check " + node.configFile());
         node.stop();
         Process process = new ProcessBuilder(
                         release.script().toString(), "node", node.configFile().toString())

@@ -45,7 +45,16 @@ public final class FolderCheck {
             return List.of();
         }
         return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding).verdict(folder))
-                .orElse(List.of("A node is running on " + folder + ", so its data was not checked."));
+                .orElseGet(() -> requireVersion(folder));
+    }
+
+    /** A rolling upgrade checks each node while it runs, and must not stop one for a release that cannot take its place. */
+    private static List<String> requireVersion(Path inUse) {
+        byte[] saved = DataFolder.load(inUse, Charter.FILE);
+        if (saved != null) {
+            Migrations.readOwnCharter(saved);
+        }
+        return List.of("A node is running on " + inUse + ", so its data was not checked.");
     }
 
     /** What is left of a kernel that has left its cluster is never served again. */
