@@ -73,7 +73,7 @@ class BackupIT {
                 audit(restored);
             }
         }
-        vatline.succeed("restore saved");
+        assertThat(vatline.succeed("restore saved").output()).contains("post to their real addresses");
         try {
             vatline.succeed("cluster up");
             try (LocalCluster local = LocalCluster.open(folder.resolve("cluster"))) {
