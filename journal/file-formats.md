@@ -1,6 +1,6 @@
 # The files, byte by byte
 
-[Storage](../docs/storage.md#files) says what a data folder holds, and which formats a release opens. This is the layout of each file. The reasons are in
+[Storage](../docs/storage.md#formats) says which formats a release opens. This is the layout of each file. The reasons are in
 [disk faults](disk-faults.md), [resident rows](resident-rows.md), [packed pages](packed-pages.md) and [backup](backup.md).
 
 Installing a snapshot starts a new generation of segments and checkpoint. The highest generation that has a segment is the current one.
@@ -8,6 +8,20 @@ Format 1 of logs and checkpoints has no patches or resident rows. Format 2 of ch
 Formats 2 and 3 of segments are laid out as format 4, and are never given more entries.
 
 Numbers below are unsigned, seven bits a byte, low bits first. Bytes and lists follow their length. Checksums are CRC-32C.
+
+## The data folder
+
+```
+lock                      held while a node runs
+owner                     the node and cluster that the folder belongs to
+charter, begun            its copy of the map, and the kernels that have begun
+trial-PROCESS/            a trial checkpoint, for a moment at each start
+restored, restored-peers  marks of a restored cluster
+replica-GROUP/
+  log-GENERATION-NUMBER   segments of about 16 MiB
+  synced                  where the last sync ended
+  checkpoint-GENERATION/  RocksDB
+```
 
 ## Log segment, format 4
 

@@ -5,6 +5,19 @@
 A checker that knows the protocol shares its mistakes. This one must know only what programs did and saw, must work on
 logs from separate machines with no common clock, and must not count a turn that ran and was then lost in a crash.
 
+## The rules
+
+| Rule | Demand |
+|---|---|
+| `ORDER`, `RESOLUTION_FIRST`, `RETIREMENT` | The [rules of order](../docs/guarantees.md#order) hold. |
+| `EXACTLY_ONCE` | Each message reaches its object once. |
+| `RIGHT_RESULT` | Objects, arguments, values and failures are right. `NOT_RUN` is said exactly when a call did not run. |
+| `WAKING` | Each wait ends once, when it is due, unless it was cancelled. |
+| `TIME` | A turn's time is within 4 s of the true time, or 64 s where most clocks may jump. |
+| `MONEY` | The total never changes. |
+| `CAUSALITY` | Nothing is seen before its cause. |
+| `PUNCTUALITY` | With no faults, each call arrives as soon as its path and its order allow. |
+
 ## A past is one number
 
 The direct way to check E-order gives each reference that a vat holds a set of messages that its next send must follow,

@@ -214,3 +214,5 @@ A node whose volume seems unmounted gets no replicas, because mounting it would 
 or belongs to a kernel that has lost history. A move that would leave most of a kernel's replicas on such nodes is called off once most of its old nodes are up. A drain or a retirement that has no other node waits.
 
 A kernel that has had a lost frame takes no later one from its sender, so calls that were confirmed meanwhile are never dropped as repeats.
+
+To try these rules on more seeds, run `mvn -pl simulator -am test -Dtest=GateStormTest -Dgate.seeds=0-10000`.

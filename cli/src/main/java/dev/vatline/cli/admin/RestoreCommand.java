@@ -126,7 +126,9 @@ public final class RestoreCommand implements Callable<Integer> {
                         .collect(Collectors.joining(", "))
                 + ".");
         System.out.println(
-                files.isEmpty() ? "Its services will post to their real addresses. Start it with: vatline cluster up" : "Start the nodes once all are restored.");
+                files.isEmpty()
+                        ? "Its services will post to their real addresses. Start it with: vatline cluster up"
+                        : "Start the nodes once all are restored.");
     }
 
     private String fill(Restore restore, NodeConfig node) {
