@@ -33,6 +33,7 @@ class BadPeerTest {
     private final Account farBob = remote.await(remote.lookup("bob", Account.class));
 
     @AfterEach
+    @OnStageThread
     void tablesEndEmpty() {
         world.assertTablesEmpty();
     }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs each test in every {@link Layout}, and demands empty tables after it. */
 @ParameterizedClass
 @EnumSource(Layout.class)
+@OnStageThread
 abstract class Scenario {
     @Parameter
     Layout layout;
@@ -26,6 +27,7 @@ abstract class Scenario {
     Actor e;
 
     @BeforeEach
+    @OnStageThread
     void setTheStage() {
         stage = new Stage(layout, caps());
         a = stage.actor("A");
@@ -36,6 +38,7 @@ abstract class Scenario {
     }
 
     @AfterEach
+    @OnStageThread
     void tablesEndEmpty() {
         stage.strike();
     }
