@@ -24,6 +24,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Backlogs and bystanders](backlogs-and-bystanders.md) | What real nodes showed of that flow control: a collapse, leaking grants, and light flows taken for heavy ones |
 | [A busy vat and its neighbours](busy-neighbours.md) | Why a slow vat's backlog waits in its inbox, and how vats take turns on links, in timers and at the directory |
 | [Working off a backlog](working-off-a-backlog.md) | Seven causes of a collapse under load, and the time that arithmetic allows |
+| [Missed aims for overload](missed-overload-aims.md) | Six hogs and the time to catch up: each figure, its cause, and what a fix needs |
 | [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |
 | [Large values](large-values.md) | Writing them in parts before any row mentions them, and holding the turn that makes one |
 | [Moving vats](moving-vats.md) | One rule that keeps order across a move, and what a large one costs |
@@ -145,6 +146,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
 | [Mutation testing](mutation-testing.md) | What the tests of the kernel and of Raft would have noticed |
 | [Chaos](chaos.md) | Faults on real processes |
+| [The soak](soak.md) | What each file, table and part of memory held over an hour, and why its disk swings |
 | [The audit](audit.md) | Checking the promises without reading the code, and what that found |
 | [Promise check](promise-check.md) | Which promises held on real processes under faults, which broke, and which were not checked |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
