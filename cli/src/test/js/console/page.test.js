@@ -167,6 +167,19 @@ test("a token that cannot be checked leaves the form in place", async (t) => {
   await page.getByText("9 of 9 nodes up").waitFor();
 });
 
+test("a backlog's source is shown whole on a laptop", async (t) => {
+  const [reading] = JSON.parse(readFileSync("../../../target/made-up-cluster.json", "utf8"));
+  reading.backlogs[0].source = "settlement/lisbon/outgoing-payments-17";
+  const page = await openConsole(t);
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await page.route("**/api/overview", (route) => route.fulfill({ json: reading }));
+  await signIn(page);
+
+  const cell = page.locator("#backlogs").getByText(reading.backlogs[0].source);
+  assert.ok(await cell.evaluate((name) => name.scrollWidth <= name.clientWidth), "it is not cut");
+  assert.ok(await cell.evaluate((name) => name.clientHeight < 30), "it takes one line");
+});
+
 test("it stays usable at 600 nodes", async (t) => {
   const readings = JSON.parse(readFileSync("../../../target/made-up-cluster.json", "utf8"));
   assert.ok(JSON.stringify(readings[0]).length < 400_000);

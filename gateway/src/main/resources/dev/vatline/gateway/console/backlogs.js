@@ -25,7 +25,7 @@ export function showBacklogs(overview) {
     [
       { title: "From", value: (backlog) => backlog.source || "a vat that has moved or ended" },
       { title: "On", value: (backlog) => backlog.node },
-      { title: "Sent to", value: (backlog) => backlog.target },
+      { title: "First hop", value: (backlog) => backlog.target },
       { title: "Undelivered", value: (backlog) => backlog.bytes, format: bytes },
       {
         title: "State",

@@ -12,6 +12,7 @@ import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,21 @@ class ListsTest {
                 .extracting(Promises.Row::promise)
                 .doesNotHaveDuplicates()
                 .hasSize(5004);
+    }
+
+    @Test
+    void aSearchCountsAsNoCommit() {
+        office.bob.hoard(10);
+        office.world.settle();
+        Supplier<List<List<Long>>> commits = () -> ((AdminReply.Reports) office.ask(new AdminRequest.Status()))
+                .nodes().stream().map(node -> node.vitals().commitCounts()).toList();
+        List<List<Long>> before = commits.get();
+
+        assertThat(Promises.list(office.probe(), Query.Sieve.OLDEST, 5).promises())
+                .hasSize(5);
+        office.pause();
+
+        assertThat(commits.get()).containsExactlyInAnyOrderElementsOf(before);
     }
 
     @Test
