@@ -50,8 +50,12 @@ public final class LowPriority {
         }
     }
 
-    @SuppressWarnings("restricted")
     private static void lower(int thread) {
+        shift(thread, NICER_BY);
+    }
+
+    @SuppressWarnings("restricted")
+    public static void shift(int thread, int by) {
         try {
             Linker linker = Linker.nativeLinker();
             int usual = (int) linker.downcallHandle(
@@ -61,7 +65,7 @@ public final class LowPriority {
             linker.downcallHandle(
                             linker.defaultLookup().findOrThrow("setpriority"),
                             FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT))
-                    .invokeExact(PRIO_PROCESS, thread, usual + NICER_BY);
+                    .invokeExact(PRIO_PROCESS, thread, usual + by);
         } catch (Throwable e) {
             LOG.debug("A thread keeps its priority", e);
         }
