@@ -50,12 +50,8 @@ public final class LowPriority {
         }
     }
 
-    private static void lower(int thread) {
-        shift(thread, NICER_BY);
-    }
-
     @SuppressWarnings("restricted")
-    public static void shift(int thread, int by) {
+    private static void lower(int thread) {
         try {
             Linker linker = Linker.nativeLinker();
             int usual = (int) linker.downcallHandle(
@@ -65,7 +61,7 @@ public final class LowPriority {
             linker.downcallHandle(
                             linker.defaultLookup().findOrThrow("setpriority"),
                             FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT))
-                    .invokeExact(PRIO_PROCESS, thread, usual + by);
+                    .invokeExact(PRIO_PROCESS, thread, usual + NICER_BY);
         } catch (Throwable e) {
             LOG.debug("A thread keeps its priority", e);
         }

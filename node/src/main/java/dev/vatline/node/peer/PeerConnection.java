@@ -57,8 +57,6 @@ final class PeerConnection implements Connection.Listener, Sender {
         connection = open.apply(this);
         if (lane == Lane.REPLICATION) {
             connection.markUrgent();
-        } else if (lane == Lane.LINKS) {
-            connection.markMovable();
         }
     }
 

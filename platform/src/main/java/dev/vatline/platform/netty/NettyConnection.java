@@ -1,7 +1,5 @@
 package dev.vatline.platform.netty;
 
-import dev.vatline.base.Trial;
-
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Peer;
@@ -82,48 +80,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     public final void send(byte[] packet) {
         if (!closing) {
             writer.add(packet);
-            NettyLoop from = lender;
-            if (from != null && from.isCurrentThread()) {
-                from.atEndOfRound(this::requestWrite);
-            } else {
-                requestWrite();
-            }
-        }
-    }
-
-    private volatile boolean movable;
-    private volatile @Nullable NettyLoop lender;
-
-    @Override
-    public final void markMovable() {
-        movable = true;
-    }
-
-    private record Handing(NettyLoop owner, Listener inner) implements Listener {
-        @Override
-        public void received(Connection connection, byte[] packet) {
-            owner.execute(() -> inner.received(connection, packet));
-        }
-
-        @Override
-        public void closed(Connection connection, String reason) {
-            owner.execute(() -> inner.closed(connection, reason));
-        }
-    }
-
-    private void moveForTrial() {
-        if (!movable || suspended || closing || intake != null || !loop.isCurrentThread()) {
-            return;
-        }
-        if (listener instanceof Handing(NettyLoop owner, Listener inner)) {
-            if (!Trial.on('w')) {
-                lender = null;
-                move(owner, () -> inner);
-            }
-        } else if (Trial.on('w') && listener != null) {
-            Handing handing = new Handing(loop, listener);
-            lender = loop;
-            move(loop.helper(), () -> handing);
+            requestWrite();
         }
     }
 
@@ -469,7 +426,6 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
             if (!suspended && !closing && listener != null && reader.isInPacket()) {
                 listener.receiving(NettyConnection.this);
             }
-            moveForTrial();
         }
 
         @Override

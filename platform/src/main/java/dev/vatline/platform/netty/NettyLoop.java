@@ -1,7 +1,5 @@
 package dev.vatline.platform.netty;
 
-import dev.vatline.base.Trial;
-
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.LowPriority;
 import io.netty.channel.Channel;
@@ -67,7 +65,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public void beforeWriting(Runnable task) {
-        if (Trial.on('e')) rounds.writes.addFirst(task); else execute(task);
+        rounds.writes.addFirst(task);
     }
 
     @Override
@@ -113,22 +111,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void doze(long nanos, long napNanos) {
         rounds.doze(nanos, napNanos);
-        if (isRaised != Trial.on('n')) {
-            isRaised = !isRaised;
-            LowPriority.shift(0, isRaised ? -10 : 0);
-        }
-    }
-
-    private boolean isRaised;
-    private @Nullable NettyLoop helper;
-
-    NettyLoop helper() {
-        if (helper == null) {
-            NettyLoop made = start("vatline-sockets");
-            made.execute(() -> made.rounds.doze(Long.MAX_VALUE / 4, 2_000_000));
-            helper = made;
-        }
-        return helper;
     }
 
     @Override
