@@ -70,6 +70,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Ticks](ticks.md) | Who a batch waits for, and a loop that dozes between commits |
 | [Stretched batches](stretched-batches.md) | Fewer commits while a loop has no slack, and what a commit still costs |
+| [Relieving the loop](relieving-the-loop.md) | Followers on another thread, gaps between packets, and why a thread for sockets failed |
 | [Cheaper replicas](cheaper-replicas.md) | Followers' applying, and rarer checkpoints |
 | [JVM defaults](jvm-defaults.md) | The collector, the heap, huge pages and the compiler |
 | [Kernels for cores](kernels-for-cores.md) | Sizing a cluster's kernels by its machines |

@@ -45,3 +45,23 @@ The watchdog's longer look applies in full from a heap of 512 MiB. A runaway cal
 
 Huge pages added 12 MiB, and lower thresholds up to 12. So `IdleHeap` collects once after a start that brought no work, and gives the rest back.
 Three local nodes then had 146 to 154 MiB, against 144 to 158 before. Under `vatline node` with `-Xmx4g` on four cores they had **188 to 198, against 162 to 170**, with two kernels each where there had been one.
+
+## The pause in which the heap grew
+
+On 30 small machines, the heap's first growth paused a node for up to 270 ms, which is enough to lose a lead. The cause was `UseTransparentHugePages`. With it, G1 no longer knows that the new part of its marking bitmap is zero,
+and clears it in the pause. That is 30 MiB of pages that a virtual machine has never touched. A bare program's growth by 2 to 3 GiB took 193 ms with the option, and 5 ms without.
+
+| Option | Verdict |
+|---|---|
+| Grow in steps of 512 MiB | G1 grows so only after a marking, so the heap would stay tight and pause about three times as often. |
+| Start with a large heap | An idle node is then too large. |
+| **Drop the option, and have `HeapPages` ask for huge pages** | Chosen. It asks for the heap and for compiled code, once the node has work. |
+
+On 30 such machines the longest of those pauses was then 100 ms. On one machine, four fifths of what is left is the unloading of classes. Young pauses reached 135 ms in the first minute, where earlier runs had 100 and 116.
+Three idle local nodes had 145 to 151 MiB, and 165 to 171 with a heap of 4 GiB on six cores.
+
+## A warming node took itself for slow
+
+A node [hands its leads over](noticing-silence.md#slowness) if it is stalled for a third of a second in one, unless it used three quarters of its cores itself. Beside a network that takes most of a core, it never can.
+In each of nine such verdicts that were examined, the compiler was busy or the heap had just grown. A second in which those two took over half of the time now gives no verdict.
+The next run on 30 machines had none. `bench fault slow-node` still moved the lead after 1.2 s.
