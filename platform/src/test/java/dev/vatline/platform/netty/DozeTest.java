@@ -56,15 +56,15 @@ class DozeTest extends TwoNodes {
     @Test
     void aTaskCanRunBeforeWhatATimerSentIsWritten() throws Exception {
         listen(collecting());
-        dial(ann).send(numbered(1, 4));
-        Arrival end = arrival();
-        end.inbox().next();
+        Connection connection = dial(ann);
+        connection.send(numbered(1, 4));
+        arrival().inbox().next();
         CompletableFuture<Long> unwrittenBytes = new CompletableFuture<>();
         Runnable send = () -> {
-            end.connection().send(numbered(2, 4));
-            bobLoop.beforeWriting(() -> unwrittenBytes.complete(end.connection().backlogBytes()));
+            connection.send(numbered(2, 4));
+            annLoop.beforeWriting(() -> unwrittenBytes.complete(connection.backlogBytes()));
         };
-        bobLoop.execute(() -> bobLoop.schedule(0, send));
+        annLoop.execute(() -> annLoop.schedule(0, send));
         assertThat(unwrittenBytes.get()).isPositive();
     }
 
