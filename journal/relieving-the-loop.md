@@ -55,7 +55,7 @@ Neither saving was timed alone on real machines. Together they lowered a machine
 ### Why a thread for sockets failed
 
 I expected this to be the largest gain, since each write wakes the tunnel on the writer's core. It took 65 ms a second off the loop, but needed 100 itself, and the loop then waited 53 longer for a core.
-On two cores, only less work helps. A higher priority needs a privilege, and its gain is within the spread. Both are in `TRIAL`.
+On two cores, only less work helps. A higher priority needs a privilege, and its gain is within the spread. Both are in the commit "Try a thread for links' sockets, and a higher priority for the loop".
 
 ## On one quiet machine
 
@@ -64,10 +64,10 @@ A spell's p99 is lower than a whole run's, which was 611 to 623 ms.
 
 | | p50, ms | p99 | The loop runs, ms a second | Syncing and writing threads |
 |---|---|---|---|---|
-| **As it is** | 552 | 589 | 547 | 86 |
+| **As it is** | 552 | 592 | 547 | 86 |
 | Followers write on the loop | 560 | 617 | 567 | 54 |
 | No gaps | 552 | 595 | 548 | 84 |
-| Batches stretch from 80% busy | 541 | 581 | 571 | 87 |
+| Batches stretch from 80% busy | 540 | 581 | 571 | 87 |
 | Naps of 0.7 ms | 540 | 587 | 573 | 79 |
 | Naps of 3 ms | 562 | 604 | 523 | 72 |
 
@@ -95,3 +95,4 @@ The parallel collector gives back in pauses what it saves the loop, and must one
 
 **The rare backlog of dense runs is still not explained.** It came once in those seven minutes, and made a spell's p99 1,703 ms. The one loop that had no slack then ran on a core for 94% of a second.
 Its node had no pause, checkpoint, compiling or growth of the heap in that time. So it is the loop's own work, or a core that the host slowed.
+In six minutes of profiles of three nodes, no half second had any unusual work on a loop.
