@@ -77,6 +77,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Cadence](cadence.md) | Fewer packets and commits on a busy node, and why 30 machines still miss their times |
 | [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
 | [What rows and turns still cost](what-rows-still-cost.md) | A shorter log for 4%, fetching ahead that gained nothing, and followers that apply less |
+| [The missed aims for processor time](missed-processor-aims.md) | Their figures and profile, small gains that real nodes did not show, and the steps that are left |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Diversions](diversions.md) | Going round a cut between two regions, and copies in escrow |

@@ -29,6 +29,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](long-loops-and-streams.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](deployed-caches-no-longer-loaded.md)
 - [A dismissal or retry that had been done was reported as not done](repeated-decision-counted-nothing.md)
+- [A kernel threw when a convoy halted in a place that a cycle had broken](convoy-halted-in-a-broken-place.md)
 - [Diagnosis asked abandoned kernels, and cycles were then never collected](diagnosis-asked-abandoned-kernels.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](displaced-processes-were-forgotten.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](failed-promise-in-a-page.md)
