@@ -26,7 +26,7 @@ An earlier build took 0.40 cores in the wide run, with a p99 of 120 ms. That was
 
 ## The profile
 
-Percent of the nodes' processor time in 99e7f16d. Dense is the mean of its three runs. Calls is of a slightly earlier build, on a busy machine.
+Percent of the nodes' processor time in 99e7f16d. Dense is the mean of its three runs. Calls is one run of a slightly earlier build, on a busy machine.
 
 | | Dense | Wide | Calls |
 |---|---|---|---|
@@ -85,12 +85,12 @@ with 2.4 kB less garbage. Each is too small to time alone, so these are its own 
 
 ## The steps that are left
 
-**Some still promise 5% or more**, so this work is not finished. Each of those costs another aim, or needs a new design. Only the first two were tried here, and the rest are estimates.
+**Some still promise 5% or more**, so this work is not finished. Each of those costs another aim, or needs a new design. Figures with no trial beside them are estimates.
 
 | Step | Promises, of a dense call | Why not yet |
 |---|---|---|
 | Write no entry for a fence. Keep a batch's fences in one note, until its frames have passed. | At most 4 to 5%. A hack with no note wrote 5.4 rows in place of 6.4, and took 7% off the kernel, its store and checkpoints. | It changes what order rests on after a crash, and every reader of stored entries. |
-| A collector with cheaper barriers | 2 to 5%. The parallel one took 32.8 and 34.7 µs against 34.2 and 35.6, and saved 7% in an earlier trial. | Its full collections could cost a node its leads. |
+| A collector with cheaper barriers | 2 to 5%. The parallel one took 32.8 and 34.7 µs against 34.2 and 35.6, and saved 7% in an earlier trial. | On real nodes it [gave that back in pauses](relieving-the-loop.md), and a full collection could cost a node its leads. |
 | Followers apply nothing, and take the leader's checkpoints | About 9% | A takeover would take [0.6 to 1.5 s](what-rows-still-cost.md#what-was-weighed-and-not-built). |
 | A log of inputs, which includes that | Up to 15% | The same, and it needs exact replay across releases. |
 | Fields saved by position, with a codec generated for each class | 3 to 5% | It is a new format, and the codec's logic twice. |
@@ -99,5 +99,5 @@ with 2.4 kB less garbage. Each is too small to time alone, so these are its own 
 | Our own path from a batch to TLS | About 2% | Too little for its code |
 | A vat points at its objects' slots and its counters | About 1% | Likewise |
 
-Those that cost no other aim and keep TLS come to about 15%, where the dense run needs 30. The wide run needs a quarter, and three quarters of it are commits and packets, so no work on turns can get it there.
+Those that cost no other aim and keep TLS come to 10 to 13%, where the dense run needs 30. The wide run needs a quarter, and three quarters of it are commits and packets, so no work on turns can get it there.
 `bench calls` needs 40% less, and no part of it is over 15.
