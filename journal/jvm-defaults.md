@@ -58,7 +58,7 @@ and clears it in the pause. That is 30 MiB of pages that a virtual machine has n
 | **Drop the option, and have `HeapPages` ask for huge pages** | Chosen. It asks for the heap and for compiled code, once the node has work. |
 
 On 30 such machines the longest of those pauses was then 100 ms. On one machine, four fifths of what is left is the unloading of classes. Young pauses reached 135 ms in the first minute, where earlier runs had 100 and 116.
-Three idle local nodes had 145 to 152 MiB, and 165 to 171 with a heap of 4 GiB on six cores.
+Three idle local nodes had 145 to 152 MiB, where the build before had 161 to 167 on the same six cores. With a heap of 4 GiB they had 165 to 171.
 
 ## A warming node took itself for slow
 

@@ -55,9 +55,11 @@ Neither saving was timed alone on real machines. Together they lowered a machine
 ### Why a thread for sockets failed
 
 I expected this to be the largest gain, since each write wakes the tunnel on the writer's core. It took 65 ms a second off the loop, but needed 100 itself, and the loop then waited 53 longer for a core.
-On two cores, only less work helps. A higher priority needs a privilege, and its gain is within the spread. Both are in the commit "Try a thread for links' sockets, and a higher priority for the loop".
+On two cores, only less work helps. A higher priority needs a privilege, and its gain is within the spread. Both are in `36d0fae4`.
 
 ## On one quiet machine
+
+**None of this saves processor time where cores are plentiful.** It moves work off the loop, which then commits more often.
 
 [Dense](stretched-batches.md) settings took turns every five seconds, in three runs of `22d118ff`. Each row has the medians of twelve spells, of about 400 chains each.
 A spell's p99 is lower than a whole run's, which was 611 to 623 ms.
