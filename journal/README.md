@@ -19,6 +19,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Fitting the heap](heap.md) | Limits that follow from the heap, and what happens to a turn that fills it |
 | [Fairness](fairness.md) | What delayed bystanders, and reading ahead |
 | [Goodput](goodput.md) | Why it fell to a tenth and then stayed at half, and how the excess is kept at its source |
+| [Capacity in a surge](surge-capacity.md) | Why it is half of the first release's, and what did not win it back |
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Backlogs and bystanders](backlogs-and-bystanders.md) | What real nodes showed of that flow control: a collapse, leaking grants, and light flows taken for heavy ones |
@@ -133,6 +134,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
 | [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result |
 | [Small keys](small-keys.md) | One row for an idempotency key, expiry in passes, and why a POST stays slow |
+| [Flat keys](flat-keys.md) | Why a key cost more as others piled up: rows that scatter, and a filter of the keys on disk |
+| [Cheaper POSTs](cheaper-posts.md) | Going straight to the right host, books of tickets, and the benchmark's caller |
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |

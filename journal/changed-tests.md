@@ -642,3 +642,5 @@ The random runs with a quota now start their tenants once every node has it. Abo
 
 The simulated network no longer lets a new process accept a connection from one that died before it began, which TLS makes impossible. In seed 840458, with one replica and every folder emptied, such a check-in told the only keeper that the cluster existed.
 Its sender had not yet heard that one kernel had begun, so that kernel was founded again. The run's check is the same. A real node that keeps such a folder while all others are empty does the same, since then [nobody remembers](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost) that kernel.
+
+`KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` takes its two tickets as one book. Its demands are the same.

@@ -25,6 +25,8 @@ Old keys need no rewriting. Their row is that of a key that waits for its result
 
 ## Costs
 
+Later work made [keys](flat-keys.md) and [POSTs](cheaper-posts.md) cheaper.
+
 By `bench calls --kernels 1`, for 8 s after 18 s of warming, in the [same series](turn-cost.md#each-step-by-itself) as the work on turns, whose gain is included. No key expired. Medians and ranges of three runs:
 
 | `--from` | µs of the nodes, before | After | Thousands a second, before | After |
