@@ -54,6 +54,9 @@ public final class Alarms {
 
     private boolean hasCancelled;
 
+    /** One that was found to be set, and has not been removed since. */
+    private Key stillSet = END;
+
     private Key horizon = new Key(0, 0);
     private long setCount;
 
@@ -88,14 +91,14 @@ public final class Alarms {
         if (key.compareTo(horizon) < 0 && key.compareTo(near.first()) < 0) {
             return false;
         }
-        hasCancelled |= deadlineMillis <= horizon.major();
+        noteCancelled(deadlineMillis);
         return alarms.remove(deadlineMillis, id) != null;
     }
 
     /** As {@link #cancel}, for one that was set and has not been cancelled. If it is not due yet, it need not be fetched. */
     public void withdraw(long deadlineMillis, long id) {
         if (deadlineMillis > store.timeMillis()) {
-            hasCancelled |= deadlineMillis <= horizon.major();
+            noteCancelled(deadlineMillis);
             alarms.discard(deadlineMillis, id);
         } else {
             cancel(deadlineMillis, id);
@@ -104,10 +107,13 @@ public final class Alarms {
 
     /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        while (hasCancelled
-                && near.size() > 0
-                && alarms.peek(near.first().major(), near.first().minor()) == null) {
-            var _ = near.removeFirst();
+        while (hasCancelled && near.size() > 0 && !near.first().equals(stillSet)) {
+            Key first = near.first();
+            if (alarms.peek(first.major(), first.minor()) == null) {
+                var _ = near.removeFirst();
+            } else {
+                stillSet = first;
+            }
         }
         if (near.size() == 0 && alarms.size() > 0) {
             fill(alarms.keys(horizon, END, NEAR_ALARMS + 1));
@@ -119,7 +125,15 @@ public final class Alarms {
     /** Removes the alarm that {@link #dueMillis} has just spoken of. */
     public Alarm takeFirst() {
         Key key = near.removeFirst();
+        stillSet = END;
         return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
+    }
+
+    private void noteCancelled(long deadlineMillis) {
+        hasCancelled |= deadlineMillis <= horizon.major();
+        if (deadlineMillis == stillSet.major()) {
+            stillSet = END;
+        }
     }
 
     private void fill(List<Key> earliest) {
