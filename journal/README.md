@@ -94,6 +94,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |
+| [Trial restores](trial-restores.md) | A copy holds its services' calls until an operator releases them |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Quotas](quotas.md) | How much a vat may save, and which versions of a program stay |

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +31,9 @@ record ClusterFiles(Path folder) {
     private static final String FORMAT = "vatline local cluster 1\n";
     /** A local cluster's token is on the same disk as its nodes' keys, so trusted code gives its holder nothing new. */
     private static final String ALLOW_TRUSTED = "allow_trusted = true";
+
+    /** A backup that is restored here is a trial, and must not repeat what the real cluster does outside. */
+    private static final String HOLD_POSTS = "hold_posts = true";
 
     /** Ends the line in which earlier releases listed the class path's jars. */
     private static final String PROGRAMS_MARK =
@@ -122,7 +126,7 @@ record ClusterFiles(Path folder) {
             reserveWebPort(node.name());
             Path config = config(node.name());
             if (Files.exists(config)) {
-                replaceClassPath(config);
+                editLines(config, line -> line.endsWith(PROGRAMS_MARK) ? ALLOW_TRUSTED : line);
             } else {
                 Files.writeString(config, own(node.name()) + plan.settings() + "\n" + founding);
             }
@@ -156,6 +160,10 @@ record ClusterFiles(Path folder) {
         write(new ConditionsFile(nodes, old.conditions(), old.realLoss()));
     }
 
+    void releasePosts(String name) {
+        Io.run(config(name), "write", () -> editLines(config(name), line -> line.startsWith(HOLD_POSTS) ? "" : line));
+    }
+
     void write(ConditionsFile file) {
         try {
             if (file.realLoss()) {
@@ -182,12 +190,8 @@ record ClusterFiles(Path folder) {
     }
 
     /** The rest of the file is its user's to edit. */
-    private static void replaceClassPath(Path config) throws IOException {
-        Files.write(
-                config,
-                Files.readAllLines(config).stream()
-                        .map(line -> line.endsWith(PROGRAMS_MARK) ? ALLOW_TRUSTED : line)
-                        .toList());
+    private static void editLines(Path config, UnaryOperator<String> edit) throws IOException {
+        Files.write(config, Files.readAllLines(config).stream().map(edit).toList());
     }
 
     private String own(String name) {
@@ -205,7 +209,7 @@ record ClusterFiles(Path folder) {
                 [web]
                 listen = "%3$s"
 
-                """.formatted(name, ALLOW_TRUSTED, webAddress(name));
+                """.formatted(name, ALLOW_TRUSTED + (Files.exists(origin()) ? "\n" + HOLD_POSTS : ""), webAddress(name));
     }
 
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {

@@ -222,6 +222,11 @@ public final class LocalCluster implements AutoCloseable {
         files.write(new ConditionsFile(old.nodes(), conditions, old.realLoss()));
     }
 
+    /** From their next start, the nodes of a cluster that was restored from a backup post its services' calls. */
+    public void releasePosts() {
+        nodes.forEach(node -> files.releasePosts(node.name()));
+    }
+
     /** Starts every node that is not running, founds the cluster if it is new, and waits until all serve. Tells of its progress now and then. */
     public void startAll(Consumer<String> progress) {
         if (!Files.exists(files.unfounded()) && nodes.stream().noneMatch(node -> Files.exists(node.dataFolder()))) {

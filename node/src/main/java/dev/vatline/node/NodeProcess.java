@@ -20,6 +20,7 @@ import dev.vatline.runtime.fatal.Culprits;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.JdkFiles;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.service.ServiceProgram;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -78,8 +79,7 @@ public final class NodeProcess implements AutoCloseable {
         Tuning tuning = config.tuning().forHeap(Runtime.getRuntime().maxMemory());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
-        node = Node.start(
-                config.name(), founding, tuning, machine, map -> opener(map, config.allowsTrusted(), culprits), bugs);
+        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, config, culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         posts.serve(node, config, loops.getFirst(), tuning.kernel().caps().packetBytes());
         exporter = exporter(config);
@@ -203,12 +203,12 @@ public final class NodeProcess implements AutoCloseable {
                                 "cloud.region", config.region()));
     }
 
-    private KernelOpener opener(Topology topology, boolean allowsTrusted, Culprits culprits) {
+    private KernelOpener opener(Topology topology, NodeConfig config, Culprits culprits) {
         Executor loader = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("vatline-program-loader").daemon().factory());
-        VatRuntime runtime =
-                new VatRuntime(topology, null, new ProgramCache(loader, allowsTrusted), culprits, new SecureRandom());
-        runtime.postWith(posts);
+        VatRuntime runtime = new VatRuntime(
+                topology, null, new ProgramCache(loader, config.allowsTrusted()), culprits, new SecureRandom());
+        runtime.postWith(config.holdsPosts() ? ServiceProgram.Posting.HELD : posts);
         return KernelOpener.of(runtime);
     }
 }

@@ -127,7 +127,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 + ".");
         System.out.println(
                 files.isEmpty()
-                        ? "Its services will post to their real addresses. Start it with: vatline cluster up"
+                        ? "Its services post nothing until you add --release-posts. Start it with: vatline cluster up"
                         : "Start the nodes once all are restored.");
     }
 

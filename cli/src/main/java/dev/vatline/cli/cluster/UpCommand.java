@@ -66,6 +66,13 @@ final class UpCommand implements Callable<Integer> {
             description = "For each node's JVM.")
     private List<String> javaOptions = new ArrayList<>();
 
+    // Lets a restored backup's HTTP services work. Off, since the copy would repeat the real cluster's calls. Turn it
+    // on once their addresses are stand-ins, or if the copy replaces the original. See journal/trial-restores.md.
+    @Option(
+            names = "--release-posts",
+            description = "After a restore: from now on, post services' calls to their addresses.")
+    private boolean releasesPosts;
+
     @Mixin
     private LinkOptions links = new LinkOptions();
 
@@ -83,6 +90,9 @@ final class UpCommand implements Callable<Integer> {
             ClusterPlan plan = plan(folder);
             long startNanos = System.nanoTime();
             try (LocalCluster cluster = LocalCluster.prepare(plan, folder)) {
+                if (releasesPosts) {
+                    cluster.releasePosts();
+                }
                 start(cluster);
                 System.out.printf(
                         "Serving after %.1f s: %s.%n", (System.nanoTime() - startNanos) / 1e9, plan.describe());

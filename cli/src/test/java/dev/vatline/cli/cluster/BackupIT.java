@@ -73,7 +73,7 @@ class BackupIT {
                 audit(restored);
             }
         }
-        assertThat(vatline.succeed("restore saved").output()).contains("post to their real addresses");
+        assertThat(vatline.succeed("restore saved").output()).contains("post nothing until");
         try {
             vatline.succeed("cluster up");
             try (LocalCluster local = LocalCluster.open(folder.resolve("cluster"))) {

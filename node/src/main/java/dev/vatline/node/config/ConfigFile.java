@@ -53,6 +53,7 @@ public final class ConfigFile {
                 "threads",
                 "programs",
                 "allow_trusted",
+                "hold_posts",
                 "conditions",
                 "tls",
                 "web",
@@ -96,6 +97,9 @@ public final class ConfigFile {
                 // administrator could then read this node's keys and files. Turn it on only for your own code that
                 // cannot pass those checks. See journal/trusted-programs.md.
                 top.flag("allow_trusted", false),
+                // Keeps a copy of a cluster from repeating its calls to the outside. Off, since no HTTP service is then
+                // served. Turn it on to try a backup, as a local restore does. See journal/trial-restores.md.
+                top.flag("hold_posts", false),
                 // Injects delay, loss and partitions, so that one machine can stand in for regions: 80 ms measured
                 // 80.13. Off, since it only harms real traffic. Turn it on for tests. See journal/injected-faults.md.
                 top.has("conditions") ? top.path("conditions") : null,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One node's configuration file, checked. Every path is absolute.
  *
  * @param allowsTrusted whether it runs programs that were deployed without the isolation checks
+ * @param holdsPosts whether the calls for services' HTTP addresses wait, and are not posted
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
@@ -26,6 +27,7 @@ public record NodeConfig(
         Path data,
         int threads,
         boolean allowsTrusted,
+        boolean holdsPosts,
         @Nullable Path conditions,
         TlsFiles tls,
         @Nullable Web web,

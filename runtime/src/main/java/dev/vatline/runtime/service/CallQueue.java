@@ -100,16 +100,20 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 .flatMap(heads -> first(heads, 1).stream())
                 .min(Comparator.comparing(Table.Row::key))
                 .map(Table.Row::value);
-        boolean lacksWorkers = runningCalls == 0 && !first(ready, 1).isEmpty();
         return Promise.of(new ServiceInfo(
                 vatName(),
                 policy,
                 waitingCalls,
                 runningCalls,
                 oldest.map(head -> millis() - head.sinceMillis()).orElse(0L),
-                lacksWorkers
-                        ? "no worker takes its calls"
-                        : oldest.map(Head::trouble).orElse("")));
+                oldest.map(this::troubleOf).orElse("")));
+    }
+
+    private String troubleOf(Head oldest) {
+        if (isHeld()) {
+            return "its node has hold_posts = true, as after a trial restore";
+        }
+        return runningCalls == 0 && !first(ready, 1).isEmpty() ? "no worker takes its calls" : oldest.trouble();
     }
 
     @Override
@@ -144,7 +148,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             return Promise.failed(
                     notRun("NotAllowed", "the service's calls go to " + (posts ? "Java workers" : "an HTTP address")));
         }
-        List<Job> jobs = handOut(worker, Math.min(room, policy.concurrency() - runningCalls));
+        List<Job> jobs = handOut(worker, Math.min(room, freePlaces()));
         if (runningCalls > 0) {
             silentTicks.put(worker, 0);
             if (!ticksQuickly) {
@@ -176,9 +180,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void tick() {
-        silentTicks.replaceAll((_, ticks) -> ticks + 1);
-        if (silentTicks.values().removeIf(ticks -> ticks >= TICKS_OF_SILENCE)) {
-            takeBackFromTheSilent();
+        if (!isHeld()) {
+            countSilence();
         }
         if (policy.giveUpAfter().isPresent()) {
             List.of(ready, resting).forEach(this::giveUpOverdue);
@@ -256,6 +259,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
     }
 
+    private void countSilence() {
+        silentTicks.replaceAll((_, ticks) -> ticks + 1);
+        if (silentTicks.values().removeIf(ticks -> ticks >= TICKS_OF_SILENCE)) {
+            takeBackFromTheSilent();
+        }
+    }
+
     private void takeBackFromTheSilent() {
         Table.Page<Long, Head> page = new Table.Page<>(List.of(), running.all(), true);
         while (page.hasMore()) {
@@ -290,9 +300,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private boolean isOverdue(Head head) {
-        return policy.giveUpAfter()
-                .filter(limit -> millis() - head.sinceMillis() >= limit.toMillis())
-                .isPresent();
+        return !isHeld()
+                && policy.giveUpAfter()
+                        .filter(limit -> millis() - head.sinceMillis() >= limit.toMillis())
+                        .isPresent();
     }
 
     private void giveUp(long number, Head head) {
@@ -334,13 +345,22 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     private void makeReady(long number, Head head) {
         ready.put(number, head);
-        if (runningCalls < policy.concurrency()) {
+        if (freePlaces() > 0) {
             wakeWorkers();
         }
     }
 
+    /** While it is held, no attempt starts, and neither a call nor a worker is given up for the time that passes. */
+    private boolean isHeld() {
+        return policy.endpoint().isPresent() && ServiceProgram.holdsPosts();
+    }
+
+    private int freePlaces() {
+        return isHeld() ? 0 : policy.concurrency() - runningCalls;
+    }
+
     private boolean hasWork() {
-        return runningCalls < policy.concurrency() && !first(ready, 1).isEmpty();
+        return freePlaces() > 0 && !first(ready, 1).isEmpty();
     }
 
     private void wakeIfWork() {

@@ -36,7 +36,22 @@ public final class ServiceProgram {
     public interface Posting {
         Posting NONE = (_, _) -> {};
 
+        /** Posts nothing, and the calls wait for however long that lasts. */
+        Posting HELD = new Posting() {
+            @Override
+            public void isNeeded(String service, int kernel) {}
+
+            @Override
+            public boolean isHeld() {
+                return true;
+            }
+        };
+
         void isNeeded(String service, int kernel);
+
+        default boolean isHeld() {
+            return false;
+        }
     }
 
     /** A service that has not ticked for this long has been away, and finished its calls there. */
@@ -124,6 +139,10 @@ public final class ServiceProgram {
 
     static long cluster() {
         return RUNNING.get().program.cluster;
+    }
+
+    static boolean holdsPosts() {
+        return RUNNING.get().program.posting.isHeld();
     }
 
     static void publish(ServiceInfo info) {
