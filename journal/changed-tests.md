@@ -644,3 +644,12 @@ The simulated network no longer lets a new process accept a connection from one 
 Its sender had not yet heard that one kernel had begun, so that kernel was founded again. The run's check is the same. A real node that keeps such a folder while all others are empty does the same, since then [nobody remembers](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost) that kernel.
 
 `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` takes its two tickets as one book. Its demands are the same.
+
+## Founders that were emptied before their move had ended
+
+`GateTest.foundersThatHaveAllBeenReplaced*` passed with its own seed, and failed with 18 of the first 60. It moved a group from members 0, 1 and 2 to 2, 3 and 4, and emptied the first three as soon as the leader knew that the change had committed.
+A node ends a move later than that: only once [most disks record it](rejoin-gate.md#a-member-that-had-deleted-its-copy). In those seeds neither newcomer's disk did, so two of the four voters that they knew of were empty.
+That is the [documented wait](../docs/recovery.md#when-a-replica-waits) after two lost disks.
+
+The test now ends the move as a node does, and makes the same demands of all 60 seeds. `foundersLostBeforeTheirMoveHasEnded*` keeps the earlier moment.
+It demands that the empty founders elect nobody, that any wait names the two empty disks, and that an override then loses no commit. No rule changed.

@@ -27,10 +27,3 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | A feed's entry from an earlier release can be too large to read. | It is a known issue, for the second release alone: the first had no feeds, and the third has the limit. An entry of 74,000 promises of 1,400 bytes fails with `TooLarge`. |
 | A JavaScript result is kept, and its failure is not listed, if only a field was awaited and then given up. | It is no bug. The package gives that wait an id of its own, which no disposal releases. So the wait is still open, and is given the failure. `unseen.test.js` shows that. |
 | `chaos --spread` reports no recovery when it restarts a node 6 s after a region froze. | The fault was unfair, since a frozen process's TCP still answers. 417f7be5 made that region go silent, as a destroyed one does. A run with that fault then recovered, with no violation in 60,810 calls. |
-
-## A group that stops just after a move can wait for an operator
-
-`GateTest.foundersThatHaveAllBeenReplacedDoNotFoundTheGroupAgain` passes with its own seed, and fails with 18 of the first 60. A group moves from members 0, 1 and 2 to 2, 3 and 4.
-As soon as it is healthy, all are killed and the first three lose their disks. Members 3 and 4 are a majority of the new voters, but they still count member 0, and so wait for an override.
-
-Nothing is lost. They had probably not yet saved that the last change had committed. It has not been decided whether the check or the test is too strict.

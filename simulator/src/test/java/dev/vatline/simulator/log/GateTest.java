@@ -7,6 +7,7 @@ import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -115,19 +116,34 @@ final class GateTest {
 
     @Test
     void foundersThatHaveAllBeenReplacedDoNotFoundTheGroupAgain() {
-        group.machine(3).start();
-        group.machine(4).start();
-        group.commit(5);
-        group.want(List.of(2, 3, 4));
-        group.awaitHealth();
-        group.machines.forEach(Machine::kill);
-        List.of(first, second, third).forEach(Machine::destroy);
-        List.of(first, second, third).forEach(Machine::start);
-        group.run(5000);
-        assertThat(group.leader()).isNull();
-        group.machine(3).start();
-        group.machine(4).start();
-        group.checkEveryReplica();
+        for (int seed = 1; seed <= 60; seed++) {
+            Group moved = movedToNewcomers(seed);
+            AtomicBoolean hasEnded = new AtomicBoolean();
+            moved.leader().leadership.confirmMembers(moved.wanted, () -> hasEnded.set(true));
+            moved.stepUntil("the end of the move", hasEnded::get);
+            restartWithEmptyFoundersFirst(moved);
+            moved.checkEveryReplica();
+        }
+    }
+
+    /** Until a newcomer's disk shows that the move has committed, a founder that left counts, so two disks are lost. */
+    @Test
+    void foundersLostBeforeTheirMoveHasEndedMayNeedAnOverrideThatLosesNothing() {
+        int waited = 0;
+        for (int seed = 1; seed <= 60; seed++) {
+            Group moved = movedToNewcomers(seed);
+            restartWithEmptyFoundersFirst(moved);
+            moved.run(10_000);
+            if (moved.leader() == null) {
+                waited++;
+                for (Machine member : moved.machines.subList(2, 5)) {
+                    assertThat(member.status().problem()).containsPattern("members \\[[01], 2] of .* have empty");
+                    assertThat(member.replica.overrideGate()).isTrue();
+                }
+            }
+            moved.checkEveryReplica();
+        }
+        assertThat(waited).as("runs that waited").isBetween(1, 59);
     }
 
     @Test
@@ -284,6 +300,27 @@ final class GateTest {
         assertThat(young.machine(1).status().awaited()).containsExactly(2);
         assertThat(young.machine(1).replica.overrideGate()).isTrue();
         young.commit(5);
+    }
+
+    private static Group movedToNewcomers(long seed) {
+        Group moved = Group.started(seed, 3, LogTuning.TINY);
+        moved.machine(3).start();
+        moved.machine(4).start();
+        moved.commit(5);
+        moved.want(List.of(2, 3, 4));
+        moved.awaitHealth();
+        return moved;
+    }
+
+    private static void restartWithEmptyFoundersFirst(Group moved) {
+        moved.machines.forEach(Machine::kill);
+        List<Machine> founders = moved.machines.subList(0, 3);
+        founders.forEach(Machine::destroy);
+        founders.forEach(Machine::start);
+        moved.run(5000);
+        assertThat(moved.leader()).isNull();
+        moved.machine(3).start();
+        moved.machine(4).start();
     }
 
     private static Group foundedWithThirdCutOffAt(int micros) {
