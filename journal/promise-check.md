@@ -1,5 +1,42 @@
 # The promises, checked under faults
 
+## For release 0.4.0: audits, upgrades and the newest features
+
+A model that had written none of the product ran these on four crowded cores, so speed was not judged. It then wrote the fixes below. No run showed a loss, repeat, reordering or false answer.
+
+| Commit | Run | Result |
+|---|---|---|
+| 7c2ede78 | The audit's `zones`, `rotation` and `clocks`, with seeds 421467, 407972 and 411827 | Passed, with 157,419 sends |
+| d5604fad | Its `services`, `rolling` and `backup`, with seeds 426382, 420767 and 418482 | Passed, with 231,024 sends |
+| 7c2ede78 | The 94 JUnit cases of known bugs | Passed |
+| a12c060e | The 67 scripts of known bugs | 66 passed. The other shows a [contradicted kernel that stays down](bugs/a-contradicted-kernel-stays-down.md), as it did in the third release |
+| 7db951d8 | The 20 cases of operators' troubles, and 120 simulated runs with moves | Passed |
+| d5604fad | The storm with changes of members, on the seed that had failed | Passed |
+| 424f13fa, 52462010 | The folders, backups and tutorials of all three releases, with seeds 110517 and 100381 | The first and third releases and all tutorials passed. **The second release's record failed both times** |
+
+Its first failure was the stale count below, and that seed passed at 52462010. In the second, a new client gave up after 30 s, while six starved nodes were starting on 219 MiB of old data.
+The harness had skipped the changelog's wait for the kernels. Those same folders were started again, and finished 17,922 requests rightly. With the wait added, and run alone, that seed passed too.
+
+| Tried on real nodes at 7db951d8 | Result |
+|---|---|
+| 8,160 writes at a quota, among moves and faults | The rows matched a model, and 272 one-way calls ran in order, though most were held up by a parked one |
+| The default quota, with 400 MiB free | 600 MiB of zeros were saved. Random bytes were refused after 185 MiB, and a neighbour went on |
+| 445 rings of promises, among moves, a lost disk and searches every few seconds | The 39 deadlocks failed with `Cycle`. The 406 with one of eight ways out got their values |
+| 300 objects that together sent 30 MB toward a cap of 12 MiB | They were slowed and not cut, and kept their order |
+| Dropping versions with a node down, then rollbacks, an export and a new node | All were right. So was the check of an upgrade against a dropped version of the third release, at d5604fad |
+| A disk that was nearly full, and then another that was full | All 6,102 requests were right |
+
+| Finding | Now |
+|---|---|
+| [A move failed if its target began to retire](bugs/move-into-a-retiring-kernel.md) | Fixed |
+| [A moved vat's backlog from the second release was counted for ever](bugs/backlog-left-behind-by-a-move.md) | Fixed |
+| [The default quota](quotas.md) could stop a vat that compresses well | Fixed |
+| A full disk was given a lead, and one of its replicas could not leave | Fixed |
+| A quota misjudges uneven rows, and a disk with no room keeps old replicas' files | [Known issues](../docs/known-issues.md) |
+| The console named a backlog's first hop as its destination | It now says so. It still cannot show where those calls wait |
+
+The console was tried with three real nodes and 600 made-up ones, and not on a large real cluster. The records of second failures were not run again.
+
 ## For release 0.4.0, after permits were removed again
 
 A model that wrote none of the product ran these once each on a clean clone of e7ade37c, with seeds 124878 and 124879 and 12 crowded cores, so speed was not judged.
