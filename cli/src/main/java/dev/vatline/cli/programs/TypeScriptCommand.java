@@ -22,6 +22,8 @@ public final class TypeScriptCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JAR", description = "The program's classes.")
     private Path jar = Path.of("");
 
+    // Gives the types of a jar that the isolation checks refuse. Off, since its code could then read this user's files.
+    // Turn it on only for your own trusted program. It has no gain to measure. See journal/trusted-programs.md.
     @Option(names = "--trusted", description = "Load it as 'deploy --trusted' would. Its code may run, unchecked.")
     private boolean isTrusted;
 
