@@ -236,6 +236,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One wrong clock expired keys, with one replica](wrong-clock-expired-keys.md)
 - [Overload reordered the calls that callbacks send](overload-reorders-callbacks.md)
 - [Programs and threads shared a library's classes, which were kept too long](libraries-shared-and-kept-too-much.md)
+- [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
 - [Releasing an argument broke a call that was already queued](release-broke-a-queued-call.md)
 - [Retirement stopped behind many stuck targets, or one relayed frame](many-stuck-targets.md)
 - [Retried failures ran out of order after a move](retries-out-of-order-after-move.md)

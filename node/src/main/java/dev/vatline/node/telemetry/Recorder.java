@@ -150,6 +150,7 @@ public final class Recorder implements Observer {
         BatchCounts sealed = batch;
         batch = new BatchCounts();
         long sealedNanos = loop.steadyNanos();
+        sampler.advanceTo(sealedNanos);
         return () -> {
             long nowNanos = loop.steadyNanos();
             meters.committed(sealed, (nowNanos - sealedNanos) / 1_000, nowNanos);

@@ -211,6 +211,20 @@ class TracingTest {
     }
 
     @Test
+    void eachTurnOfAQuietKernelIsTimedHoweverManyItHasRun() {
+        for (int call = 0; call < 60; call++) {
+            client.await(west.countDown(4));
+            world.run(Duration.ofMillis(200));
+        }
+
+        assertThat(vitals().methods().stream()
+                        .filter(time -> time.method().equals("countDown"))
+                        .flatMap(time -> time.counts().stream())
+                        .reduce(0L, Long::sum))
+                .isEqualTo(300);
+    }
+
+    @Test
     void aTraceDoesNotFollowALoopForEver() {
         client.await(west.link(west));
         client.await(client.traced(SAMPLED, () -> west.countDown(Recorder.MAX_DEPTH + 200)));
