@@ -30,6 +30,9 @@ The machine was busy, so times are processor times. Each row is one run of each 
 | 64 KiB, the same | 70 → 71 | 2.5 → 2.1 | 0.043 → 0.044 | 0.039 → 0.034 |
 | 100 bytes, two million | 14 to 19 → 16 to 20 | 2.9 to 3.4 → 2.9 to 4.2 | 0.011 to 0.015 → 0.008 to 0.013 | 0.016 to 0.020 → 0.016 to 0.023 |
 
+With a heap of 512 MiB, `bench log --replicas 1 --rate 15 --row-bytes 1048576 --keys 10240 --seconds 116` kept its pace of 60 MiB a second, held 10 GiB, and restarted in 0.7 s.
+An idle node is not affected, since it has not loaded RocksDB. Three had 141 to 146 MiB resident.
+
 ## What needed care
 
 - **A row's pieces cannot follow its key**, since any suffix could be another row's. They are [after all other rows](file-formats.md#checkpoint-format-4), and are read in one snapshot with the first.
