@@ -653,3 +653,19 @@ That is the [documented wait](../docs/recovery.md#when-a-replica-waits) after tw
 
 The test now ends the move as a node does, and makes the same demands of all 60 seeds. `foundersLostBeforeTheirMoveHasEnded*` keeps the earlier moment.
 It demands that the empty founders elect nobody, that any wait names the two empty disks, and that an override then loses no commit. No rule changed.
+
+## The last reading for release 0.4.0
+
+A model that made none of these changes read those from 7c2ede78 to 5e10527b. Most only rename a test. The oracle and the existing saved folders are unchanged, and no test was deleted.
+
+| Change | Verdict |
+|---|---|
+| `LateRelayTest` | It demands another outcome, exactly: the second call is stranded. The manual now says that letting go does not mend a reference while a relayed call is under way, which promises less than before |
+| `WebPortIT`, `KeyLifetimeTest` | As strict |
+| `GateTest`'s replaced founders | Stricter once the move has ended. Before that it allows the documented wait, which the old seed happened to miss |
+| The soak | Stricter. Its limit and its three checks are the same, and it has a fourth |
+| Random moves no longer excuse a target that is being retired | Stricter |
+| A new process accepts no connection that its dialler has closed, if that was dialled before the process began | Kinder, and right, since no handshake could have happened |
+| `sim --spread --abandon` never retires kernel 0 | **Narrower.** Other runs with `--abandon` still retire it. With that put back, 540 fresh runs had no violation, and 21 of them asked to retire it |
+| Those runs' operator also overrides before `abandon` | **More lenient** about waits. It overrides a surviving group that waits for a lost node, without checking that the wait is a documented one. Loss is judged as before. Of the 540 runs, 17 needed an override, before `abandon` or after |
+| The outside record of an upgrade waits for the kernels before its new clients connect | It allows 120 s, where a client allowed 30. The changelog has that step, and needing an override there is still a violation |
