@@ -46,6 +46,9 @@ final class Steering {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** By now a node has forgotten the stalls that taking over caused it. */
+    private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private static final Comparator<FollowerProgress> FITTEST_FIRST = Comparator.comparing(
                     (FollowerProgress voter) -> voter.readiness().fitness())
             .thenComparingLong(voter -> -voter.syncedIndex());
@@ -57,6 +60,8 @@ final class Steering {
     private final LogWriter writer;
     private final Leading leading;
     private final Peers peers;
+    private final long beganNanos;
+    private final boolean beganSteady;
     private @Nullable FollowerProgress successor;
     private boolean hasAskedSuccessor;
     private long handOverNanos;
@@ -70,6 +75,8 @@ final class Steering {
         this.writer = source.writer();
         this.leading = leading;
         this.peers = source.peers();
+        this.beganNanos = scope.nowNanos();
+        this.beganSteady = desired.fitness() == Fitness.STEADY;
         this.handOverNanos = scope.nowNanos() - RETRY_NANOS;
     }
 
@@ -133,9 +140,16 @@ final class Steering {
     private boolean isPreferred(FollowerProgress voter) {
         return voter.member() == desired.preferredLeader()
                 && voter.steadyTicks() >= STEADY_TICKS
-                && !voter.readiness().fitness().isUnfitBeside(desired.fitness())
+                && !voter.readiness().fitness().isUnfitBeside(fitnessApartFromTakeover())
                 && (voter.syncedIndex() >= leader.commitIndex()
                         || !isFarSlower(voter.readiness().syncMillis(), syncMillis()));
+    }
+
+    /** Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. */
+    private Fitness fitnessApartFromTakeover() {
+        Fitness fitness = desired.fitness();
+        boolean isExcused = beganSteady && scope.nowNanos() - beganNanos < TAKEOVER_NANOS;
+        return fitness == Fitness.USUAL && isExcused ? Fitness.STEADY : fitness;
     }
 
     /** Whether this leader's machine or disk is slow, and a voter's is not. Leading from another region would cost more than stalls do. */

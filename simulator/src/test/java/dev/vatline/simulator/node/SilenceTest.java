@@ -62,6 +62,26 @@ class SilenceTest {
     }
 
     @Test
+    void aSuccessorThatStallsAsItTakesOverGivesNothingBackToTheSlowNode() {
+        world.run(Duration.ofSeconds(15));
+        SimulatedNode slow = world.leaderOf(0);
+        slow.stutter(Duration.ofMillis(10));
+        for (int look = 0; look < 30 && world.leaderOf(0).equals(slow); look++) {
+            world.run(Duration.ofMillis(100));
+        }
+        SimulatedNode successor = world.leaderOf(0);
+        assertThat(successor).isNotEqualTo(slow);
+        List<Integer> terms = terms();
+
+        successor.stutter(Duration.ofMillis(10));
+        world.run(Duration.ofMillis(900));
+        successor.resume();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    @Test
     void aLeaderThatStallsIsJudgedOnlyOnceItHasWarmedUp() {
         world.run(Duration.ofSeconds(15));
         SimulatedNode node = world.leaderOf(0);
