@@ -164,3 +164,15 @@ A later call on a chain's result took 96 ms.
 | And the hot account's first machine is destroyed at the heal | 516 | The median after 11 s; some chains still slow after **26 s** |
 | `chaos` with `spread`: a region is cut off, loses power, is destroyed | 30 | The worst chain is 1.9, 2.6, 2.0 s over its floor, with no operator (aim 2.5 when destroyed) |
 | Then another node loses power and restarts | 30 | 8.4 s over its floor |
+
+## Thirty two-core machines, before the loop was relieved
+
+| Two cores, `-Xmx4g`: p50 and p99, ms | 2836c65f | e803c800, or e00408e9 at `--scale 1` | A bare durable relay | Aim |
+|---|---|---|---|---|
+| `--scale 1`, `far` | 502, **570** | 518, **563** | 478, 513 | 506 |
+| `--scale 1`, `near` | 153, **210** | 146, **197** | 126, 153 | 130 |
+| Half the peak, `far` | 823, **1,893** | 646, **778** | | 570 |
+| The peak, `far` | Not run | **Did not fit** | | 570 |
+
+At the peak, the slowest few machines fell ever further behind, and some chains timed out after two minutes. That happened in all three runs, of three builds on two clusters.
+With a region cut off for 30 s at half the peak, times were usual 13 s after the heal, and 19 s in an unchecked run on slower machines.

@@ -16,7 +16,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Upgrades | A cluster that went from the second release to the third while a moved vat had a backlog [may still count it](bugs/backlog-left-behind-by-a-move.md). |
 | `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
-| Scale | Chains that stayed slow on 24, 516 and 600 nodes were not run again, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. Of 600 more on starved cores, the worst took 13.4. |
+| Scale | Chains that stayed slow on 24 nodes were not run again. On 600, [some stay slow after a cut](six-hundred-machines.md#a-region-cut-off-for-30-s) and were not traced, the balancer copies needlessly, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. Of 600 more on starved cores, the worst took 13.4. |
 
 ## Settled
 

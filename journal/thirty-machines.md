@@ -105,10 +105,10 @@ With two kernels a node, a region's ten machines were destroyed under that load.
 
 ## With all of that
 
-[The manual](../docs/performance.md#on-separate-machines) has the runs of e803c800, on two further clusters with their data on the machines' own disks. At half the peak on two cores, it had 646 and 778 with 0.61 cores a node, where 2836c65f had 823 and 1,893 with 0.79.
+The runs of e803c800 with [two cores](earlier-figures.md#thirty-two-core-machines-before-the-loop-was-relieved) and with [eight](../docs/performance.md#on-separate-machines) were on two further clusters with their data on the machines' own disks. At half the peak on two cores, it had 646 and 778 with 0.61 cores a node, where 2836c65f had 823 and 1,893 with 0.79.
 The changes to the heap, the clocks and the balancer were not timed one by one. With default settings, eight-core machines took two kernels each and matched the trial above.
 
-**The whole peak still does not fit on two cores.** With e279d983, two machines that lost 8 and 13% of their time to other guests fell behind for good. The generator whose chains avoided their region had medians of 740 to 1,040 ms.
+**The whole peak still did not fit on two cores,** though [it does now](six-hundred-machines.md#the-whole-peak-on-30-machines). With e279d983, two machines that lost 8 and 13% of their time to other guests fell behind for good. The generator whose chains avoided their region had medians of 740 to 1,040 ms.
 One chain timed out, and the checksums balanced. With e803c800, five or more machines had no slack, more chains timed out, and the run was ended before its check.
 
 On those machines the one loop ran for 70% of the time and waited for a core for 25%, while a sixth to a fifth of the machine was idle. Of a node's samples, turns were 42%, seals 13, sockets and TLS 15, taking packets in 6 and followers 6.

@@ -19,7 +19,7 @@ nearest peer with a packet due, 5 ms at most, and nothing for a client. Packets 
 | *Another group:* by the nearest who waits | 0.361 | 0.63 | 106 | 118 |
 | The same, but no wait at this load | 0.453 | 1.09 | 106 | 120 |
 
-So the rule alone saves a fifth, and costs `near` nothing. **It costs `far`** up to 5 ms a hop, and an estimated 1.5 on average. That was not timed on a quiet machine.
+So the rule alone saves a fifth, and costs `near` nothing. **It costs `far`** up to 5 ms a hop, and an estimated 1.5 on average. On separate machines that made 16 ms for a chain, so [its steps no longer wait](six-hundred-machines.md#a-chain-waited-for-a-batch-at-every-hop).
 
 A kernel with fewer than 400 turns in the last second never waits. The first version judged that by a tenth of a second, and made a quiet cluster wait in a burst:
 14 of 400 random runs failed, and those that were printed were late by a few milliseconds. A lazy packet that is due within 10 ms now leaves with any seal. That was not measured alone.
