@@ -37,3 +37,30 @@ had hashed onto the same kernels. The table gives each client a kernel and leave
 
 **Not measured here.** Founders share one parsed charter in the simulator, so a node's own copy of the map is missing from the
 heap figure.
+
+## Control traffic before the fourth release
+
+These are counts among 1,002 idle simulated nodes, at b6096cf1.
+
+| Event | Measured | Aim | |
+|---|---|---|---|
+| A new token | The map's leader sends 305 bytes a node. | 1,000 | Met |
+| All restart within 30 s | 21.2 dials a node | 30 | Met |
+| The region of the map's leader is cut off for 30 s | 18.0 dials a node | 5 | **Missed.** [Each part of them buys something](diversions.md#any-cut-and-few-dials), so none was removed. |
+| [A zone](zones.md#measured-again-before-the-fourth-release) returns, and another goes dark | No version of the map, and all kernels serve | 20 versions | Met |
+
+## Other sizes, on real nodes
+
+The same build ran once for each row, on six cores that other work shared. So the times are rough.
+
+| Case | Measured | Aim | |
+|---|---|---|---|
+| Of 12 nodes, one reaches only its own region; two neighbours lose each other | The worst call took 1.9 s; 1.6 s. | 10 s | Met |
+| 30 million promises | `why` took 2.6 s, and `promises` 1.7 s, without `--exact`. A backup was not done in 75 s. | 5 s for the first two | Met |
+| A million vats | `vats` took 2.1 s, `vats list` and `cycles` 17 s each, and `export` 24 s. | 5 s for the first, 30 for the rest | Met |
+| A POST's key | 84 bytes | 100 | Met |
+| Draining one of 12 nodes, among 30,000 vats | 35 s | None | |
+| A keyed call | 2.5 times a plain one's processor time | 2 | **Missed** |
+| 10,000 sessions follow a new leader | The worst call took 31 s. | 5 s | **Missed** |
+| Exporting 2 GiB | 73 s, or 28 MiB/s | 40 MiB/s | **Missed** |
+| Nine kinds of [second failure](second-failures.md) among 36 nodes | 13 of 18 kernels waited for an override. Every answer was then right. | No override | **Missed** |
