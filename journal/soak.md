@@ -3,6 +3,8 @@
 **Problem.** `bench overload soak` runs nine nodes for an hour under faults. It fails if the median of their tables, heaps or disks grows by over 10% from the second quarter to the last.
 In the third release the disk grew by 9.8%, and the heap by 5.4%. Nobody knew whether either was a leak.
 
+**In short.** Two more hours both failed the check of the whole disk, at 14.2% and 11.7%. Nearly all of that is the logs, of which no file outlived 20 minutes. The soak has not been shown flat.
+
 **Method.** Beside a run of 7c2ede78, every file's size was recorded each 15 s. Each two minutes, the rows in every kernel's checkpoint were counted by table, and the heap's objects by class.
 Memory is the mean of the three nodes that are never killed. The nodes had four cores, which builds and tests shared.
 
@@ -17,8 +19,8 @@ Memory is the mean of the three nodes that are never killed. The nodes had four 
 | The map's logs, which had yet to reach a checkpoint | 0.5 | 1.0 | 0.3 to 1.0 |
 | All other files | 2.0 | 2.1 | 1.8 to 2.2 |
 
-**It is the logs, and they do not leak.** Their means for each five minutes were 320, 747, 701, 615, 562, 605, 630, 671, 504, 601, 676 and 741 MiB. Their peak, 887 MiB, was in the first quarter.
-Each replica wrote 190 to 440 MiB in the hour, and the largest log of each quarter was 64, 59, 64 and 64 MiB.
+**It is the logs, which swing but leave no file behind.** Their means for each five minutes were 320, 747, 701, 615, 562, 605, 630, 671, 504, 601, 676 and 741 MiB. Their peak, 887 MiB, was in the first quarter.
+Each replica wrote 190 to 440 MiB in the hour, and the largest log of each quarter was 64, 59, 64 and 64 MiB. The oldest segment in each was 15, 16, 14 and 16 minutes old.
 
 They swing for three reasons:
 
@@ -57,3 +59,31 @@ Among them, each kernel's row of the latest 256 decisions was still filling.
 The soak does not judge memory outside the heap, and that rose by a steady half a MiB each minute. The first guess was compiled code, but that and the classes grew by only 1 MiB in 17 minutes, while `malloc` gave out 10 more.
 Counting `malloc`'s blocks by size found 34, and later 45, of 458 KiB. That is the size of the program's jar. Each compaction writes the jar into a new table, and the block that was read from the old one stays in RocksDB's cache until
 that is full. So it should end at the cache's 64 MiB, which an hour does not reach. That the blocks are the cache's is inferred from their size.
+
+## A second hour
+
+This was of 2b5e3e76, which has the audit log's bound and [large rows in pieces](rocksdb-memory.md). Neither was expected to change the logs. It had the same seed, 1, and the same four shared cores.
+
+**It failed the same check, and no other.** None of 679,609 outcomes was wrong, through 194 faults, and nothing was left at rest.
+
+| The soak's own figures | Second quarter | Last quarter | Growth |
+|---|---|---|---|
+| Table entries | 25,166 | 25,224 | 0.2% |
+| A node's live heap, MiB | 22.8 | 24.4 | 6.7%, of which over half is the log's entries |
+| All disks without their logs, MiB | 24.4 | 25.0 | 2.7% |
+| All disks, MiB | 673 | 751 | **11.7%** |
+
+The logs' means for each five minutes were 323, 738, 679, 630, 551, 701, 666, 556, 557, 649, 725 and 699 MiB. The largest log of each quarter was 65, 64, 64 and 64 MiB, and the oldest segment 15, 18, 16 and 19 minutes old.
+
+That curve is much like the first hour's, so the failure is not mere chance, as we had thought. One seed gives the same faults in the same order, and both last quarters had fewer that lose data: 15 against 18, and 15 against 20.
+The two earlier hours that were flat both had seed 7. But rebuilt replicas are not the whole cause. They account for most of the first hour's rise and none of the second's:
+
+| Median of the logs in each quarter, MiB | First hour | Second hour |
+|---|---|---|
+| Six nodes that have faults | 383, 302, 318, 360 | 376, 332, 290, 328 |
+| Three that are spared | 264, 296, 302, 330 | 270, 297, 286, 379 |
+
+A spared replica's files went between one and four segments, and more of them were at three or four near the end. A busy log uses a trimmed segment again in place of deleting it, so its files stay at their recent peak for a while.
+An hour is only three or four lives of a segment. A run of several hours, or at a higher rate, would show whether the total levels off. None was made.
+
+Memory outside the heap went from 120 to 130 MiB. The blocks that multiplied now had the size of a piece, 132 KiB, so they are RocksDB's.
