@@ -168,7 +168,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
 | [600 processes on one machine](one-machine.md) | CPU and not memory is the limit: 600 compilers, all-to-all handshakes, and what did not help |
 | [The first release's figures](first-release-figures.md) | Every figure at e54712f, with its method |
-| [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156, and earlier series against the second and third releases |
+| [Earlier figures](earlier-figures.md) | Figures from the builds between that release and b6096cf1, and earlier series against each release |
+| [The aims for a chain's tail](missed-tail-aims.md) | Each aim's figure, and for a miss its cause and what was tried |
 | [Scale](scale.md) | From 9 processes to 600 real machines |
 | [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |
 | [Six hundred machines](six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |

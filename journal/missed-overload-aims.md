@@ -3,7 +3,7 @@
 Beside each `bench overload hog`, other vats' p99 should rise by at most 50 ms. Six kinds miss that. After a region is cut off for 30 s at 55% of capacity, usual times should return within 32 s, and they take 37.
 This page gathers what is known of each. Nothing was changed for them since, because no cause below has a fix that is both small and shown to work.
 
-The figures are [the manual's](../docs/performance.md): single runs on eight cores, of e00408e9 but for `promises`. The causes were [traced on an earlier build](fair-queueing.md#measured), and not again on that one.
+The figures are [earlier ones](earlier-figures.md#mostly-of-44927156): single runs on eight cores, of e00408e9 but for `promises`. The causes were [traced on an earlier build](fair-queueing.md#measured), and not again on that one.
 
 | Hog | Over the usual p99, ms | Cause | Evidence | What a fix needs |
 |---|---|---|---|---|
