@@ -668,4 +668,5 @@ A model that made none of these changes read those from 7c2ede78 to 5e10527b. Mo
 | A new process accepts no connection that its dialler has closed, if that was dialled before the process began | Kinder, and right, since no handshake could have happened |
 | `sim --spread --abandon` never retires kernel 0 | **Narrower.** Other runs with `--abandon` still retire it. With that put back, 540 fresh runs had no violation, and 21 of them asked to retire it |
 | Those runs' operator also overrides before `abandon` | **More lenient** about waits. It overrides a surviving group that waits for a lost node, without checking that the wait is a documented one. Loss is judged as before. Of the 540 runs, 17 needed an override, before `abandon` or after |
+| `ManyReferencesIT`, changed later in 1637da7d, tries 10 rounds and not 30, and is skipped if its node lives | **Weaker.** Chance can no longer fail the build, but neither does a fix of its bug. The known issue says so |
 | The outside record of an upgrade waits for the kernels before its new clients connect | It allows 120 s, where a client allowed 30. The changelog has that step, and needing an override there is still a violation |

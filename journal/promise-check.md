@@ -1,5 +1,38 @@
 # The promises, checked under faults
 
+## For release 0.4.0: the last check
+
+A model that wrote none of the product ran these on clean clones, with fresh seeds and 8 to 14 crowded cores, so speed was not judged. **No record showed a loss, repeat, reordering or false answer.**
+Each had about a minute of faults, so a rare failure would be missed. c328f124 has the release's code.
+
+| | 5e10527b | c328f124 |
+|---|---|---|
+| Seeds | 791820, 791821 | 316248, 316249, 316261, 851977 |
+| Records that passed | 13 of 15 | 16 of 19 |
+| Requests, deliveries, and faults and changes | 193,047, 369,105 and 104 | 249,839, 477,757 and 147 |
+| Simulated runs, with no violation | 120 | 150 |
+| Checked calls on tables and services among moves, all right | 103,076 | 155,283 |
+
+On both commits, these records passed: upgrades from each of the three releases, three storms, an early release, a cut region, two with changes of members, and backups and `abandon` among moves.
+So did the three releases' tutorials, the demo, 36 further seeded tests, and the 94 JUnit cases of known bugs, once one of them followed a renamed class.
+At c328f124 a region away under `spread`, two overlapping faults, a fourth storm and the checker's own test passed too. `bench chain --load peak` had every answer right, with and without `--spread`.
+
+**These records failed.**
+
+| Record | Commit | What happened |
+|---|---|---|
+| Second failures on three nodes | Both | The kernels waited for an `override`, which lost nothing. That is a known issue. |
+| Second failures on nine nodes | Both | Three kernels waited likewise, and moves gave up meanwhile. |
+| An upgrade from the third release under `spread`, seed 851977 | c328f124 | One [move into a retiring kernel](bugs/move-into-a-retiring-kernel.md) failed. The third release gave that answer, 68 s before it was stopped. Nothing failed after the upgrade or the restore. It was not run again. |
+| A cut region, with one of three more seeds that ran at once, 791831. These are not counted above | 5e10527b | 62 calls outside the cut region took over the limit of 5 s. The cores were starved, and calls had been as slow before the cut. Every slow one was answered at least 11 s before the heal. |
+
+So no bystander was seen to wait for a cut region. At c328f124 no call outside it took 5 s. That scenario cannot tell whether order required a shorter wait.
+
+The second failures also showed two [misleading messages](suspected-bugs.md#misleading-messages). The [changed tests](changed-tests.md#the-last-reading-for-release-040) were read too.
+Each of the 20 tests that are expected to fail has a row among the known issues, and each row has such a test. One case in a row has only an ordinary test, which the row now names.
+
+**Not checked:** the audit, the known bugs' scripts, the soak, JavaScript, tokens and TLS. Nor were clocks, full disks and overload on real nodes, or power cuts outside the simulator.
+
 ## For release 0.4.0: audits, upgrades and the newest features
 
 A model that had written none of the product ran these on four crowded cores, so speed was not judged. It then wrote the fixes below. No run showed a loss, repeat, reordering or false answer.

@@ -19,6 +19,13 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24 nodes were not run again. On 600, [some stay slow after a cut](six-hundred-machines.md#a-region-cut-off-for-30-s) and were not traced, the balancer copies needlessly, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. Of 600 more on starved cores, the worst took 13.4. |
 
+## Misleading messages
+
+| Where | What |
+|---|---|
+| `status` | After a second failure, it says that a waiting replica "has restarted" even if its node never did. The node that it waits for is named rightly. |
+| `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Probably the kernel with the vat's name had none, and the time ran out meanwhile. |
+
 ## Settled
 
 | Suspected | What a test showed |
