@@ -29,7 +29,7 @@ At c328f124 a region away under `spread`, two overlapping faults, a fourth storm
 So no bystander was seen to wait for a cut region. At c328f124 no call outside it took 5 s. That scenario cannot tell whether order required a shorter wait.
 
 The second failures also showed two [misleading messages](suspected-bugs.md#misleading-messages). The [changed tests](changed-tests.md#the-last-reading-for-release-040) were read too.
-Each of the 20 tests that are expected to fail has a row among the known issues, and each row has such a test. One case in a row has only an ordinary test, which the row now names.
+Each of the 19 tests that are expected to fail has a row among the known issues, and each row has such a test. One case in a row has only an ordinary test, which the row now names.
 
 **Not checked:** the audit, the known bugs' scripts, the soak, JavaScript, tokens and TLS. Nor were clocks, full disks and overload on real nodes, or power cuts outside the simulator.
 
