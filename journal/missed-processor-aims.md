@@ -5,6 +5,8 @@ This one found none either. Small changes took 5 to 7% off the kernel and its st
 
 ## The figures
 
+[The manual](../docs/performance.md) has later ones, beside the third release: 83 to 88 µs, 0.43 to 0.45 cores, and 0.8 and 0.55 times Pekko. These came first.
+
 On a quiet 32-core virtual machine, with every answer right. Both chain commands had `--load peak --seconds 20`, two processors for each JVM, and async-profiler on a quarter of the nodes.
 The dense runs took turns, and the others are single runs. 99e7f16d has the changes below, and also [those to the loop](relieving-the-loop.md).
 

@@ -19,14 +19,17 @@ A fault's figure is the worst chain's time over its floor, under `region`.
 | A zone fails, and no kernel stops | 2,500 | 505, 530, 464 | [Zones](zones.md) |
 | Wide: `far` p99 | 506 | 494, 487, 490 | [No wait for a batch](six-hundred-machines.md#a-chain-waited-for-a-batch-at-every-hop) |
 
+Under `spread`, only the slow disk was timed on this build. On an earlier one, the two cuts took [2.1 to 2.4 s](diversions.md#any-cut-and-few-dials) at a fifth of the load (aim 3.5).
+
 ## Missed in some or all runs, on one machine
 
 | Target | Aim | Figure | Cause | Tried |
 |---|---|---|---|---|
 | Dense: `far` p99 | 540 | **756**\*, **582, 622** | The median is already 542 to 566. Each hop waits for a stretched batch, since [a commit with its packets costs 2.4 ms](stretched-batches.md#two-wrong-guesses). A [rare backlog](relieving-the-loop.md#what-is-left) is not explained. | [Other collectors, ticks and stretches](stretched-batches.md); [shorter naps, and followers on another thread](relieving-the-loop.md#on-one-quiet-machine) |
 | Wide: `near` p99 | 130 | **191**\*, **145**, 127 | Likely, but not shown: [more commits on one shared disk](six-hundred-machines.md#a-chain-waited-for-a-batch-at-every-hop), 0.8 a call against 0.6, since a chain's steps stopped waiting for a batch. Before that it was 119 to 121, in another series. | [Three rules for that wait](ticks.md#what-a-batch-waits-for), and the present one |
-| A slow disk under `spread` | 750 | 716, **776, 769** (69314b82) | Hops that the slow follower would release [wait for a round trip between regions](any-two-syncs.md#a-wrong-guess). | Any two syncs; giving that follower no packets |
-| 10,000 sessions follow a new leader | 5 s | 2.7, **7.2, 9.7 s** (69314b82) | [Each needed two handshakes](noticing-silence.md#clients) when it tried the wrong follower first. | A longer queue at the port; idle sessions give way; sharing the leader that was found |
+| A slow disk under `spread` | 750 | **762**, 538, 690 | Hops that the slow follower would release [wait for a round trip between regions](any-two-syncs.md#a-wrong-guess). | Any two syncs; giving that follower no packets |
+| 10,000 sessions follow a new leader | 5 s | **7.3**, 3.6, 2.3 s | Not traced in this run. Before sessions shared what they found, [each needed two handshakes](noticing-silence.md#clients) when it tried the wrong follower first. | A longer queue at the port; idle sessions give way; sharing the leader that was found |
+| One node is down, another is lost, and the first returns | Serves after 10 s | **Waits for an `override`** | The first may have an old disk, and [cannot rule that out alone](rejoin-gate.md). | [Permits, and notes in memory](second-failures.md). Both were taken out. |
 
 ## Missed on separate machines
 
@@ -43,3 +46,5 @@ Each is one run. Machines have two cores unless the row says eight.
 | The same, with a region destroyed | 2.5 s | **2.56 s** (a trial build) | [New leaders took 1.4 to 1.7 s](thirty-machines.md#eight-cores-fewer-kernels). The rest was not traced. | Nothing: [silence between regions](noticing-silence.md#silence) is noticed as before. |
 | `spread` on 30, at `--scale 1`: `far` p99 | 540 | **661**, or **866** running ahead (4f34d690, keyed) | The key's 80 ms, and a slow cluster whose relay's p99 was over 800. Running ahead makes a packet [wait for its whole batch's needs](running-ahead-that-pays.md#its-cost). | [Running ahead, on and off](thirty-machines.md#running-ahead) |
 | The same: `near` p99, running ahead | 160 | **889** (4f34d690, keyed) | In the simulator, [one stall stopped a whole region from running ahead](running-ahead-that-pays.md#its-tail-was-its-own-brakes). | Three rules for stopping, and previewed references. None was run on machines. |
+
+With nine nodes on one machine and no keys, the last two are now 486, 475 and 483, and **185**\*, 125 and 130. Four times the peak, which is a million calls a second, was not run.
