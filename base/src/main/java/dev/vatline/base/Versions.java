@@ -10,6 +10,9 @@ public record Versions(int oldest, int newest) {
     /** Earlier releases had none, and their data is migrated to this one. */
     public static final int FIRST = 4;
 
+    /** That of release 0.5.0. A form or a rule that 0.4.0 lacks waits for it. */
+    public static final int SECOND = 5;
+
     public static final Versions OF_RELEASE = new Versions(4, 4);
 
     public boolean has(int version) {
