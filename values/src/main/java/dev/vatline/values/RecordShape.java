@@ -25,6 +25,8 @@ public final class RecordShape implements Shape {
 
     private volatile @Nullable List<Migrator> migrations;
 
+    private volatile @Nullable List<Shape> lineage;
+
     RecordShape(Class<?> type, Map<Type, Shape> bindings) {
         this.type = type;
         this.record = RecordType.of(type);
@@ -67,33 +69,87 @@ public final class RecordShape implements Shape {
 
     /** What was saved in its place at first. */
     public Shape firstForm() {
-        return lineage().getLast();
-    }
-
-    /** How many of the records whose place it took have its form too. What they saved in that form looks like its own. */
-    public long lookalikes() {
         return lineage().stream()
-                .filter(each ->
-                        each instanceof RecordShape other && other.type != type && other.record.form() >= record.form())
-                .count();
+                .filter(each -> !(each instanceof RecordShape))
+                .findFirst()
+                .orElse(lineage().getLast());
     }
 
-    /** This, what its first migration takes, what that one's takes, and so on. */
-    private List<Shape> lineage() {
-        List<Shape> shapes = new ArrayList<>(List.of(this));
-        Set<Class<?>> seen = new HashSet<>();
-        while (shapes.getLast() instanceof RecordShape later
-                && !later.migrations().isEmpty()
-                && seen.add(later.type)) {
-            shapes.add(later.migrations().getFirst().earlier());
+    /**
+     * The records whose place it took, and that have its form too. What they saved in that form looks like its own. Each is
+     * given by the way to it from this place, which is empty unless it was in a promise or a sealed interface.
+     */
+    public List<String> lookalikes() {
+        List<String> ways = new ArrayList<>();
+        String way = "";
+        for (Shape each : lineage()) {
+            if (each instanceof Shape.PromiseOf) {
+                way += ".get()";
+            } else if (each instanceof SealedShape sealed
+                    && hasFormToo(sealed.cases().get(record.tag()))) {
+                ways.add(way + "=" + record.tag());
+            } else if (hasFormToo(each)) {
+                ways.add(way);
+            }
         }
-        return shapes;
+        return ways;
+    }
+
+    private boolean hasFormToo(@Nullable Shape shape) {
+        return shape instanceof RecordShape other && other.type != type && other.record.form() >= record.form();
+    }
+
+    /** Every shape that may have written what is in its place: this, what its first migration takes, and so on. */
+    public List<Shape> lineage() {
+        List<Shape> found = lineage;
+        if (found == null) {
+            found = new ArrayList<>();
+            Set<Class<?>> seen = new HashSet<>();
+            for (Shape shape = this; shape != null; shape = writerBehind(shape, seen)) {
+                found.add(shape);
+            }
+            lineage = found;
+        }
+        return found;
+    }
+
+    /** It has no default, so that a new kind of shape must say whether it writes anything around its content. */
+    private static @Nullable Shape writerBehind(Shape shape, Set<Class<?>> seen) {
+        return switch (shape) {
+            case RecordShape later ->
+                !later.migrations().isEmpty() && seen.add(later.type)
+                        ? later.migrations().getFirst().earlier()
+                        : null;
+            case Shape.PromiseOf(Shape value) -> value;
+            case Shape.OptionalOf(Shape content) -> content;
+            case ConvertedShape converted -> converted.saved();
+            case Scalar _,
+                    Shape.Primitive _,
+                    Shape.RemoteOf _,
+                    Shape.ResolverOf _,
+                    ItemsShape _,
+                    MapShape _,
+                    EnumShape _,
+                    SealedShape _ -> null;
+        };
+    }
+
+    /** Which of this record's forms the current item is in. Every case of a sealed interface that it replaced is in the first. */
+    int formAt(ValueReader in) {
+        boolean isReplacedCase = in.form() > 1
+                && lineage().getLast() instanceof SealedShape sealed
+                && sealed.caseAt(in) instanceof RecordShape kind
+                && !Objects.equals(kind.record.tag(), record.tag());
+        return isReplacedCase ? 1 : in.form();
     }
 
     @Override
     public Object read(ValueReader in) {
-        int form = in.form();
-        if (form > 1 && form == record.form() && in.mayBeOfAnUncheckedVersion() && lookalikes() > 0) {
+        int form = formAt(in);
+        if (form > 1
+                && form == record.form()
+                && in.mayBeOfAnUncheckedVersion()
+                && !lookalikes().isEmpty()) {
             throw ValueException.wrongType(describe() + " may have been saved by the record that its migration takes,"
                     + " which has the same form: add a @Migration from form " + form + " too");
         } else if (form == record.form() || in.cbor().isCounted()) {

@@ -64,7 +64,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
 
     private void components(String name, RecordShape record) {
         RecordType type = record.record();
-        if (in.form() < type.form()) {
+        if (record.formAt(in) < type.form()) {
             // A migration reads all of it, or refuses it.
             in.skip();
         } else if (in.form() > type.form() || in.token() != ItemKind.FIELDS) {

@@ -20,6 +20,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -288,11 +289,13 @@ final class SchemaBuilder {
         }
         String present = addForm(path, migrations.size() + 1);
         addAll(present, Role.COMPONENT, componentsOf(record));
-        for (int i = 1; i <= record.lookalikes(); i++) {
+        Map<String, Integer> counts = new HashMap<>();
+        for (String way : record.lookalikes()) {
+            String other = Schema.formPath(path + way, migrations.size() + 1);
             // It has no mark even in an earlier form, so that it is saved, and is new only once.
             parts.put(
-                    present + " " + Upgrade.LOOKALIKE + " " + i,
-                    new Part(Role.CONTENT, present, Upgrade.LOOKALIKE, Optional.empty(), Set.of()));
+                    other + " " + Upgrade.LOOKALIKE + " " + counts.merge(way, 1, Integer::sum),
+                    new Part(Role.CONTENT, other, Upgrade.LOOKALIKE, Optional.empty(), Set.of()));
         }
     }
 

@@ -165,7 +165,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                 && (before == null || (before.is(Mark.REMOVED) && !parent.is(Mark.REMOVED)));
     }
 
-    private static String change(String path, Part before, Part after) {
+    private String change(String path, Part before, Part after) {
         if (!before.sameAs().equals(after.sameAs()) && before.type().equals(after.type())) {
             return path + " had " + typeAt(before) + " and now has " + typeAt(after) + CONVERT;
         }
@@ -174,6 +174,13 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                     + ", so whoever waits for it could not read it: add a method or a field for the new type";
         }
         boolean canConvert = before.role() != Role.KEY && before.role() != Role.CLASS;
+        if (canConvert && gainsForm(path)) {
+            return path + " was " + before.type() + ", and its @Migration from form 1 takes "
+                    + after.type().replace("?", "")
+                    + ", so what was saved could not be read: "
+                    + (before.type().endsWith("?") ? "keep it Optional, and " : "")
+                    + "let the migration take " + before.type().replace("?", "");
+        }
         return path + " was " + before.type() + " and is now " + after.type() + ", so what was saved could not be read"
                 + (canConvert ? CONVERT : "");
     }
