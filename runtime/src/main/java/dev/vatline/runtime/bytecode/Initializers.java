@@ -163,7 +163,8 @@ public final class Initializers {
                 .forEach((form, fields) -> fields.forEach(field -> addMark(OVERWRITTEN + form + "$" + field, out)));
     }
 
-    static void addMark(String name, ClassBuilder out) {
+    /** Adds an empty method, whose name says something of its class. */
+    public static void addMark(String name, ClassBuilder out) {
         out.withMethodBody(name, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_);
     }
 

@@ -38,6 +38,12 @@ final class Libraries {
         return bytes == null ? null : ClassFile.of().parse(bytes);
     }
 
+    Stream<ClassModel> modelsIn(String packageName) {
+        return classes.entrySet().stream()
+                .filter(each -> AllowList.packageOf(each.getKey()).equals(packageName))
+                .map(each -> ClassFile.of().parse(each.getValue()));
+    }
+
     Stream<byte[]> resourcesUnder(String folder) {
         return resources.entrySet().stream()
                 .filter(each -> each.getKey().startsWith(folder))

@@ -15,8 +15,10 @@ import java.lang.classfile.*;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
@@ -80,6 +82,7 @@ final class Metering implements CodeTransform {
             ClassHierarchyResolver hierarchy,
             boolean canLock,
             Confinement confinement,
+            IdentityHiding hiding,
             TimelessCode timeless,
             boolean isDurable) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
@@ -88,16 +91,24 @@ final class Metering implements CodeTransform {
                 files);
         ClassModel ordered = InsertionOrder.keep(expanded, files);
         ClassModel confined = confinement.confine(ordered, files);
-        return files.transformClass(confined, (builder, element) -> {
+        ClassTransform metered = (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
                     && !isTrivial(method, code)) {
                 Metering metering = new Metering(code, method, canLock);
-                builder.transformMethod(method, MethodTransform.transformingCode(metering));
+                builder.transformMethod(method, MethodTransform.transformingCode(metering.andThen(hiding)));
             } else {
                 builder.with(element);
             }
-        });
+        };
+        return files.transformClass(confined, metered.andThen(ClassTransform.endHandler(hiding::mark)));
+    }
+
+    /** Whether it is the body that a compiler gives a record's method of this name. */
+    static boolean isOfRecord(CodeElement element, String method) {
+        return element instanceof InvokeDynamicInstruction dynamic
+                && dynamic.bootstrapMethod().owner().equals(RECORD_METHODS)
+                && dynamic.name().equalsString(method);
     }
 
     static boolean isConcatenation(InvokeDynamicInstruction call) {
@@ -178,9 +189,7 @@ final class Metering implements CodeTransform {
             case NewReferenceArrayInstruction _ -> newArray(1, Long.BYTES, element, out);
             case NewMultiArrayInstruction array -> newArray(array.dimensions(), Long.BYTES, element, out);
             case InvokeInstruction invocation -> invoke(invocation, out);
-            case InvokeDynamicInstruction dynamic
-            when dynamic.bootstrapMethod().owner().equals(RECORD_METHODS)
-                    && dynamic.name().equalsString("toString") -> printRecord(dynamic, out);
+            case InvokeDynamicInstruction dynamic when isOfRecord(dynamic, "toString") -> printRecord(dynamic, out);
             case InvokeDynamicInstruction dynamic when isConcatenation(dynamic) -> concatenate(dynamic, out);
             default -> {
                 if (Jumps.targets(element).anyMatch(passed::contains)) {

@@ -21,8 +21,11 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandleInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +58,25 @@ final class MethodReferences implements ClassTransform {
 
     /** The JDK's method that an instruction makes a reference to, if it does. */
     static @Nullable DirectMethodHandleDesc targetInJdk(InvokeDynamicInstruction site) {
+        return targetOf(site, MethodReferences::isOutside);
+    }
+
+    /** {@link IdentityHiding} must see each use of a hash or a text, whoever's method it is. */
+    private static boolean needsBridge(DirectMethodHandleDesc target) {
+        return isOutside(target)
+                || (target.refKind() != MethodHandleInfo.REF_invokeSpecial
+                        && Set.of("hashCode", "toString").contains(target.methodName()));
+    }
+
+    private static boolean isOutside(DirectMethodHandleDesc target) {
+        return OUTSIDE.matcher(target.owner().packageName()).lookingAt();
+    }
+
+    private static @Nullable DirectMethodHandleDesc targetOf(
+            InvokeDynamicInstruction site, Predicate<DirectMethodHandleDesc> isWanted) {
         return site.bootstrapMethod().owner().equals(FACTORY)
                         && site.bootstrapArgs().get(TARGET_INDEX) instanceof DirectMethodHandleDesc target
-                        && OUTSIDE.matcher(target.owner().packageName()).lookingAt()
+                        && isWanted.test(target)
                 ? target
                 : null;
     }
@@ -81,7 +100,8 @@ final class MethodReferences implements ClassTransform {
         if (element instanceof LineNumber number) {
             line = number.line();
         }
-        DirectMethodHandleDesc target = element instanceof InvokeDynamicInstruction made ? targetInJdk(made) : null;
+        DirectMethodHandleDesc target =
+                element instanceof InvokeDynamicInstruction made ? targetOf(made, MethodReferences::needsBridge) : null;
         if (target == null || !(element instanceof InvokeDynamicInstruction site)) {
             out.with(element);
             return;

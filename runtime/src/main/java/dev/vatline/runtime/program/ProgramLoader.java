@@ -15,6 +15,8 @@ final class ProgramLoader extends ClassLoader {
                     Forecast.class,
                     OrderedCollections.class,
                     Origins.class,
+                    StableHashes.class,
+                    StableTexts.class,
                     Streams.class,
                     Texts.class,
                     Guards.class,

@@ -9,10 +9,14 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -40,12 +44,21 @@ final class Rewriter {
     private final Map<String, Outline> outlines = new ConcurrentHashMap<>();
     private final Map<String, byte[]> own = new HashMap<>();
     private final Map<String, byte[]> ofLibraries = new ConcurrentHashMap<>();
+
+    /** By package: whether it has a list, a set or a map with a {@code hashCode} of its own. */
+    private final Map<String, Boolean> hasCollections = new ConcurrentHashMap<>();
+
     private final ClassHierarchyResolver hierarchy;
 
     Rewriter(Map<String, ClassModel> models, Libraries libraries, boolean isTrusted) {
         this.isTrusted = isTrusted;
         this.libraries = libraries;
         models.forEach((name, model) -> outlines.put(name, Outline.of(model)));
+        models.forEach((name, model) -> {
+            if (isHashingCollection(model, models)) {
+                hasCollections.put(AllowList.packageOf(name), true);
+            }
+        });
         ClassHierarchyResolver inJar = this::infoOf;
         // A library can mention an optional one that is absent, in code that never runs.
         hierarchy = inJar.orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()))
@@ -66,7 +79,13 @@ final class Rewriter {
             own.put(
                     internalName,
                     Metering.rewrite(
-                            model, hierarchy, isTrusted, new Confinement(this), code, isDurable(internalName)));
+                            model,
+                            hierarchy,
+                            isTrusted,
+                            new Confinement(this),
+                            new IdentityHiding(this, model),
+                            code,
+                            isDurable(internalName)));
         } catch (IllegalArgumentException error) {
             throw new ProgramRefused(places.ofClass(internalName) + ": " + unmetered(error));
         }
@@ -91,6 +110,7 @@ final class Rewriter {
                     hierarchy,
                     true,
                     new Confinement(this),
+                    new IdentityHiding(this, model),
                     new TimelessCode(Map.of(internalName, model)),
                     isDurable(internalName));
             ofLibraries.put(internalName, bytes);
@@ -116,6 +136,51 @@ final class Rewriter {
             owner = outline.parent;
         }
         return owner;
+    }
+
+    /**
+     * A list, a set, a map or an entry can be equal to one of the JDK's, so the JDK's tables must get the same hash from both.
+     * A collection's package may help to work that out.
+     */
+    boolean mustHashAsTheJdk(ClassModel model) {
+        return hashesAsOneOf(List.of(Map.Entry.class), model, Map.of())
+                || hasCollections.computeIfAbsent(
+                        AllowList.packageOf(model.thisClass().asInternalName()),
+                        name -> libraries.modelsIn(name).anyMatch(each -> isHashingCollection(each, Map.of())));
+    }
+
+    /** One of the JDK's or the API's. */
+    static Optional<Class<?>> classOutside(String internalName) {
+        try {
+            return AllowList.isReserved(internalName)
+                    ? Optional.of(Class.forName(internalName.replace('/', '.'), false, Durable.class.getClassLoader()))
+                    : Optional.empty();
+        } catch (ClassNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean isHashingCollection(ClassModel model, Map<String, ClassModel> others) {
+        return hashesAsOneOf(List.of(List.class, Set.class, Map.class), model, others);
+    }
+
+    private boolean hashesAsOneOf(List<Class<?>> kinds, ClassModel model, Map<String, ClassModel> others) {
+        if (model.methods().stream().noneMatch(method -> method.methodName().equalsString("hashCode"))) {
+            return false;
+        }
+        Set<String> ancestors = new HashSet<>();
+        for (Deque<ClassModel> pending = new ArrayDeque<>(List.of(model)); !pending.isEmpty(); ) {
+            ClassModel next = pending.remove();
+            Stream.concat(next.superclass().stream(), next.interfaces().stream())
+                    .map(ClassEntry::asInternalName)
+                    .filter(ancestors::add)
+                    .flatMap(name ->
+                            Stream.ofNullable(others.containsKey(name) ? others.get(name) : libraries.model(name)))
+                    .forEach(pending::add);
+        }
+        return ancestors.stream()
+                .flatMap(name -> classOutside(name).stream())
+                .anyMatch(ancestor -> kinds.stream().anyMatch(kind -> kind.isAssignableFrom(ancestor)));
     }
 
     private boolean isDurable(String internalName) {

@@ -72,6 +72,7 @@ class CostlyCallTest {
             allocated   | "x\\n".repeat(100_000).indent(100_000);
             allocated   | new java.time.format.DateTimeFormatterBuilder().padNext(2_000_000_000);
             undone      | shared().hashCode();
+            undone      | new HashSet<>().add(shared());
             undone      | shared().equals(shared());
             undone      | new HashSet<Object>().add(shared());
             undone      | new HashMap<Object, Object>().put(new Box(shared()), 1);
@@ -89,7 +90,8 @@ class CostlyCallTest {
             undone      | "İ".repeat(1_000_000).toLowerCase(Locale.ROOT);
             undone      | Predicate.isEqual(shared()).test(shared());
             undone      | Collections.replaceAll(new ArrayList<>(shared()), shared().getFirst(), 1);
-            stack       | cycle().hashCode();
+            stack       | new HashSet<>().add(cycle());
+            nested      | cycle().hashCode();
             stack       | Function<Object, Object> f = Function.identity(); for (int i = 0; i < 200_000; i++) f = f.andThen(Function.identity()); try { f.apply(1); } catch (Throwable ignored) {}
             stack       | "ab".repeat(200_000).matches("(a|b)*");
             undone      | new ArrayList<>(numbers(0)).removeAll(numbers(-200_000));

@@ -1,0 +1,107 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.values.EnumShape;
+import java.math.MathContext;
+import java.time.Period;
+import java.time.chrono.ChronoPeriod;
+import java.time.chrono.Chronology;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hashes that a program sees, which are the same in every process. Each is the JDK's own wherever that uses no
+ * identity. Programs may have placed their data by these, so they can never change. See {@link IdentityHiding}.
+ */
+public final class StableHashes {
+    /** Of what is equal only to itself. Nothing else about it is sure to outlast a turn, or a change to its contents. */
+    private static final int OF_AN_IDENTITY = 1;
+
+    private static final int FACTOR = 31;
+
+    private StableHashes() {}
+
+    /** In place of {@code value.hashCode()}. */
+    public static int ofReceiver(Object value) {
+        return of(Objects.requireNonNull(value));
+    }
+
+    /** In place of {@code System.identityHashCode}. */
+    public static int ofIdentity(@Nullable Object value) {
+        return value == null ? 0 : OF_AN_IDENTITY;
+    }
+
+    /** In place of {@code Objects.hash} and {@code Arrays.hashCode}. */
+    public static int ofAll(@Nullable Object @Nullable [] items) {
+        return items == null ? 0 : combine(Arrays.asList(items), 1, FACTOR, StableHashes::of);
+    }
+
+    /** In place of {@code Arrays.deepHashCode}. */
+    public static int ofNested(@Nullable Object @Nullable [] items) {
+        return items == null ? 0 : combine(Arrays.asList(items), 1, FACTOR, StableHashes::ofContents);
+    }
+
+    /** In place of {@code Objects.hashCode}. */
+    public static int of(@Nullable Object value) {
+        return switch (value) {
+            case null -> 0;
+            case String text -> text.hashCode();
+            case Enum<?> constant ->
+                EnumShape.of(constant.getDeclaringClass()).nameOf(constant).hashCode();
+            case Currency currency -> currency.getCurrencyCode().hashCode();
+            case Class<?> type -> nameOf(type).hashCode();
+            case Object _ when Author.OF_HASH.get(value.getClass()) == Author.NOBODY -> OF_AN_IDENTITY;
+            case Record _
+            when Author.OF_HASH.get(value.getClass()) == Author.COMPILER ->
+                combine(Author.componentsOf(value).values(), 0, FACTOR, StableHashes::of);
+            case List<?> items -> combine(items, 1, FACTOR, StableHashes::of);
+            case Set<?> items -> combine(items, 0, 1, StableHashes::of);
+            case Map<?, ?> map -> combine(map.entrySet(), 0, 1, StableHashes::of);
+            case Map.Entry<?, ?> entry -> ofPart(entry.getKey()) ^ ofPart(entry.getValue());
+            case Optional<?> optional -> ofPart(optional.orElse(null));
+            case Period period -> period.hashCode();
+            // The JDK hashes these by an enum or a class.
+            case MathContext _, Chronology _, ChronoPeriod _ -> value.toString().hashCode();
+            case Comparator<?> _ when Author.OF_HASH.get(value.getClass()) == Author.PLATFORM -> OF_AN_IDENTITY;
+            default -> value.hashCode();
+        };
+    }
+
+    /** A lambda's class has an address in its name. */
+    static String nameOf(Class<?> type) {
+        String name = type.getName();
+        return type.isHidden() ? name.substring(0, name.indexOf('/')) : name;
+    }
+
+    private static int ofContents(@Nullable Object item) {
+        if (item instanceof Object[] items) {
+            return ofNested(items);
+        }
+        // The JDK can tell the arrays of primitives apart.
+        return item != null && item.getClass().isArray() ? Arrays.deepHashCode(new Object[] {item}) - FACTOR : of(item);
+    }
+
+    private static int ofPart(@Nullable Object part) {
+        return combine(Collections.singleton(part), 0, 1, StableHashes::of);
+    }
+
+    private static int combine(Iterable<?> parts, int first, int factor, ToIntFunction<@Nullable Object> hashing) {
+        Meter meter = Meter.current();
+        int depth = meter.enter();
+        int hash = first;
+        for (Object part : parts) {
+            meter.step();
+            hash = factor * hash + hashing.applyAsInt(part);
+        }
+        meter.leave(depth);
+        return hash;
+    }
+}
