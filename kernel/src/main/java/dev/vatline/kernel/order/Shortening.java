@@ -42,6 +42,11 @@ public record Shortening(
         settle(session, promise, new Outcome.Reference(object), Via.NONE, false);
     }
 
+    /** Settles a promise that a turn rejects as it makes it, without waiting for the answer of its place. */
+    public void failOwn(long vat, long promise, Outcome.Failure failure) {
+        settle(vat, promise, failure, Via.NONE, false);
+    }
+
     /**
      * Settles an entry, and returns false if it had settled already. The outcome's references must be in the c-list.
      *

@@ -87,6 +87,8 @@ public record Effects(
                 default -> {}
             }
         }
+        BornFailed.among(actor, acts)
+                .forEach((promise, failure) -> protocol.shortening.failOwn(actor.vat(), promise, failure));
         boolean hasTailCall = !messages.isEmpty()
                 && send(actor, messages, new Uses(acts, outcome, reply != null), new MadeNames(acts), reply, returned);
         for (Act act : acts) {

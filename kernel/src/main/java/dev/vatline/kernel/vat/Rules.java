@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import java.util.Map;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
@@ -61,6 +62,7 @@ public final class Rules {
     private final @Nullable TouchedReferences touched;
 
     private @Nullable NameIndex roots;
+    private Map<Long, Outcome.Failure> bornFailed = Map.of();
     private long mentions;
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
@@ -83,6 +85,7 @@ public final class Rules {
     }
 
     private Outcome.@Nullable Failure firstBreach(List<Act> acts, Outcome outcome) {
+        bornFailed = BornFailed.among(actor, acts);
         limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
         for (int i = 0; i < acts.size() && breach == null; i++) {
             check(acts.get(i));
@@ -221,8 +224,13 @@ public final class Rules {
     private void carry(long[] references) {
         requireFew(references, true);
         if (references.length > 0 && breach == null && sizeBytes <= caps.turnBytes()) {
-            sizeBytes += SettledValues.sizeBytes(references, rights::settled, Limits.SHARED_BYTES);
+            sizeBytes += SettledValues.sizeBytes(references, this::settled, Limits.SHARED_BYTES);
         }
+    }
+
+    private @Nullable Outcome settled(long promise) {
+        Outcome failure = bornFailed.get(promise);
+        return failure != null ? failure : rights.settled(promise);
     }
 
     private void check(Value value) {
