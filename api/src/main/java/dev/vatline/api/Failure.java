@@ -6,7 +6,7 @@ import java.util.Objects;
 public final class Failure extends RuntimeException {
     /** What became of the call. */
     public enum Certainty {
-        /** The method never started, so it is safe to refund or to try again. */
+        /** The method never started, or a full vat refused its whole turn, so it is safe to refund or to try again. */
         NOT_RUN,
         /**
          * The method started. Either it threw, which undid its turn, or it took effect and returned a promise that

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import java.util.Map;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
@@ -13,6 +12,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

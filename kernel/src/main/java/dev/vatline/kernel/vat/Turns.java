@@ -296,7 +296,7 @@ public final class Turns {
                 var _ = timerSeal();
             }
             Outcome.Failure breach = breachBy(turn);
-            Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
+            Outcome outcome = breach == null ? turn.outcome() : asReported(breach);
             if (trace() != null) {
                 observer.acted(vat.id, turn.acts(), outcome);
             }
@@ -319,6 +319,11 @@ public final class Turns {
             }
             Turn.Parked how = turn.isParked() ? turn.parked() : Turn.Parked.WITH_ITS_OBJECT;
             return new Turn(List.of(), outcome, isParked ? how : Turn.Parked.NO, turn.resolver());
+        }
+
+        /** A full vat refuses a sound call whole, and never keeps it for a retry. Its caller must be able to refund it. */
+        private Outcome.Failure asReported(Outcome.Failure breach) {
+            return !isContinuation && Errors.isOverQuota(breach, vat.name) ? breach.asNotRun() : breach.asRan();
         }
 
         private Turn lighten(Turn turn) {

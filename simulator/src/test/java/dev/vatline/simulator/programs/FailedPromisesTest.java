@@ -69,8 +69,9 @@ class FailedPromisesTest {
                 case AFTER -> after(sent).look(list);
                 case AFTER_A_LIST -> after(list).look(list);
                 case AFTER_THOUSANDS -> {
-                    List<Promise<Long>> many =
-                            Stream.<Promise<Long>>generate(Payments::refused).limit(3000).toList();
+                    List<Promise<Long>> many = Stream.<Promise<Long>>generate(Payments::refused)
+                            .limit(3000)
+                            .toList();
                     yield after(many).look(many);
                 }
                 case AFTER_ANY -> afterAny(sent, other.routes()).look(list);
@@ -142,8 +143,10 @@ class FailedPromisesTest {
     void itsFailureIsThereToSee(Way way) {
         World world = World.plan().regions("east").nodesPerRegion(2).replicas(1).start();
         Client client = world.client("east");
-        Router ann = client.create("ann", Router.class, Blueprint.of(Payments.class).onKernel(0));
-        Router bob = client.create("bob", Router.class, Blueprint.of(Payments.class).onKernel(1));
+        Router ann =
+                client.create("ann", Router.class, Blueprint.of(Payments.class).onKernel(0));
+        Router bob =
+                client.create("bob", Router.class, Blueprint.of(Payments.class).onKernel(1));
 
         assertThat(client.await(ann.start(way, client.await(bob)))).isEqualTo("no route");
         world.assertTablesEmpty();

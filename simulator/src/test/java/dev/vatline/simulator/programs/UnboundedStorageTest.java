@@ -140,6 +140,19 @@ class UnboundedStorageTest {
     }
 
     @Test
+    void aCallThatAFullVatRefusesIsSafeToRefund() {
+        Attic attic = atticForFourPieces();
+        IntStream.range(0, 4).forEach(shelf -> client.await(attic.keep(shelf, piece(shelf))));
+
+        assertThatThrownBy(() -> client.await(attic.keep(4, piece(4))))
+                .hasMessageStartingWith("OverQuota")
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.certainty()).isEqualTo(Failure.Certainty.NOT_RUN));
+        world.settle();
+        assertThat(client.await(attic.count())).isEqualTo(4);
+    }
+
+    @Test
     void aFullVatRefusesToGrowButCanReplaceAndDelete() {
         Attic attic = atticForFourPieces();
         IntStream.range(0, 4).forEach(shelf -> client.await(attic.keep(shelf, piece(shelf))));
