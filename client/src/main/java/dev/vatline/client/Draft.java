@@ -105,6 +105,7 @@ final class Draft implements Work {
                 }
             }
         }
+        Lookup.usedBy(this).flatMap(Lookup::awaited).forEach(used::add);
         Held result = once.result;
         used.removeIf(held -> !held.isUnsettled() || held == result || inBlock.contains(held.resolverName));
         return used;

@@ -82,9 +82,15 @@ final class Fingerprinter {
         own += Fingerprint.term(place, item.own);
     }
 
+    private static boolean mayBeLane(Held held) {
+        Lookup lookup = held.lookup;
+        return lookup != null && lookup.mayBeLane();
+    }
+
     private void add(long place, Held held) {
         Integer step = stepsByResult.get(held);
         Outcome outcome = held.outcome();
+        Lookup lookup = held.lookup;
         if (step != null) {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
@@ -92,7 +98,12 @@ final class Fingerprinter {
         } else if (held.export == null ? held.isOwn : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identities.of(held));
+        } else if (outcome == null && lookup != null && lookup.isLane()) {
+            sum += Fingerprint.term(place, lookup.identityOfLane());
+            // Another attempt may have had the lane from a vat, and so not have known its names.
+            isExact = false;
         } else if (outcome == null) {
+            isExact &= !mayBeLane(held);
             long name = Names.isPromise(held.name()) ? held.claim.kernelName : held.name();
             sum += Fingerprint.term(place, held.export == null ? name : held.export.lastingName);
         } else if (outcome instanceof Outcome.Reference) {
@@ -101,7 +112,9 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));
             // Another process has other names for the promises in a value, and for its own objects.
             isExact &= outcome instanceof Outcome.Data
-                    && held.inside.stream().noneMatch(inner -> inner.export != null || Names.isPromise(inner.name()));
+                    && held.inside.stream()
+                            .noneMatch(
+                                    inner -> inner.export != null || mayBeLane(inner) || Names.isPromise(inner.name()));
         }
     }
 }

@@ -93,6 +93,9 @@ final class Held implements NameHandle {
     /** The handles for the references of its outcome, in their order. Set before the outcome. */
     List<Held> inside = List.of();
 
+    /** For an answer of the directory, and for the object that it has settled to. */
+    volatile @Nullable Lookup lookup;
+
     /** Whether the program may no longer use it. */
     volatile boolean released;
 
@@ -167,6 +170,11 @@ final class Held implements NameHandle {
         queuedCalls--;
     }
 
+    synchronized void answers(Lookup asked) {
+        lookup = asked;
+        asked.noteOutcome(outcome, inside);
+    }
+
     boolean isBound() {
         return claim.kernelName != Names.NONE;
     }
@@ -212,6 +220,9 @@ final class Held implements NameHandle {
         synchronized (this) {
             if (outcome != null || !Names.isPromise(name)) {
                 return;
+            }
+            if (lookup != null) {
+                lookup.noteOutcome(result, inside);
             }
             outcome = result;
             waiting = settled;

@@ -77,8 +77,10 @@ final class Holdback {
         var waiting = new Waiting(work);
         all.add(waiting);
         waiting.missing = 1 + promises.size();
-        promises.forEach(promise ->
-                awaited.computeIfAbsent(promise, _ -> new ArrayList<>()).add(waiting));
+        for (Held promise : promises) {
+            awaited.computeIfAbsent(promise, _ -> new ArrayList<>()).add(waiting);
+            promise.onSettled = this::settled;
+        }
         switch (work) {
             case Draft draft -> {
                 join(waiting, All.REQUESTS);

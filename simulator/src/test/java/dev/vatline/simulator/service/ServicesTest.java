@@ -349,6 +349,33 @@ class ServicesTest {
         assertThat(answer.get()).isEqualTo("a");
     }
 
+    @Test
+    void aRestartedClientsKeyedCallGetsItsFirstAnswerHoweverItHoldsTheLane() {
+        world.createService(NAME, POLICY);
+        serve(world.client("east"), what -> Promise.of(what + attempts.size()));
+        SimulatedClient process = world.clientProcess("named", "east", options -> options.named("n"));
+        for (int run = 0; run < 2; run++) {
+            client = process.client();
+            Screening found = client.lookup(NAME, Screening.class);
+            Screening object = client.await(client.lookup(NAME, Screening.class));
+            Screening lane = lane("a");
+            Tally passed = client.service(NAME, Tally.class, "passed");
+            assertThat(client.await(client.once("found", () -> found.check("a"))))
+                    .isEqualTo("a1");
+            assertThat(client.await(client.once("object", () -> object.check("b"))))
+                    .isEqualTo("b2");
+            assertThat(client.await(client.once("lane", () -> lane.check("c")))).isEqualTo("c3");
+            assertThat(failureOf(
+                            Promise.of(client.once("argument", () -> lane("a").choose(passed)))))
+                    .isEqualTo("none");
+
+            Screening other = lane("b");
+            assertThat(failureOf(client.once("lane", () -> other.check("c")))).isEqualTo("UNKNOWN KeyReused");
+            process.restart();
+        }
+        assertThat(attempts).hasSize(3);
+    }
+
     private Client clientWith(String name, String pattern) {
         return clientWith(new Grant(name, false, List.of(pattern)));
     }

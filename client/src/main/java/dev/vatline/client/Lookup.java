@@ -1,0 +1,103 @@
+package dev.vatline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.vatline.api.Remote;
+import dev.vatline.values.References;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Fingerprint;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the directory was asked for a reference. A service gives a new object each time, so a fingerprint knows a lane by its names.
+ * Nothing marks a service in the answer, but a second one tells: only a vat gives the same object again.
+ */
+final class Lookup {
+    private final String name;
+    private final String lane;
+    private volatile @Nullable Outcome first;
+    private volatile @Nullable Held second;
+
+    Lookup(String name, String lane) {
+        this.name = name;
+        this.lane = lane;
+    }
+
+    /** Those behind the references that a keyed block takes from outside. */
+    static Stream<Lookup> usedBy(Draft draft) {
+        var made = draft.steps.stream()
+                .flatMap(step -> Stream.ofNullable(step instanceof Draft.Call call ? call.result() : null))
+                .collect(Collectors.toSet());
+        return draft.steps.stream()
+                .flatMap(step -> Stream.concat(
+                        Stream.ofNullable(step instanceof Draft.Call call ? call.target() : null),
+                        step.mentions().stream()))
+                .filter(held -> !made.contains(held))
+                .flatMap(held -> Stream.concat(Stream.of(held), held.inside.stream()))
+                .flatMap(held -> Stream.ofNullable(held.lookup));
+    }
+
+    <R extends Remote> R gave(R reference, ClientScope scope) {
+        held(reference, scope).answers(this);
+        return reference;
+    }
+
+    /** The program can also use the object that the result has settled to. */
+    void noteOutcome(@Nullable Outcome outcome, List<Held> inside) {
+        if (outcome instanceof Outcome.Reference found) {
+            first = found;
+            Held object = inside.getFirst();
+            if (object.lookup == null) {
+                object.lookup = this;
+            }
+        }
+    }
+
+    /** Outside any block. Threads that race here may each ask. */
+    void askAgain(ClientScope scope) {
+        if (second != null) {
+            return;
+        }
+        Held again = held(
+                "".equals(lane)
+                        ? scope.directory().lookup(name, Remote.class)
+                        : scope.directory().service(name, Remote.class, lane),
+                scope);
+        synchronized (this) {
+            if (second == null) {
+                second = again;
+            }
+        }
+        var _ = again.whenSettled().thenRun(() -> {
+            var _ = scope.outcome(again);
+            scope.intake.submit(new Work.Release(again));
+        });
+    }
+
+    /** What must settle before {@link #isLane} can tell. */
+    Stream<Held> awaited() {
+        return Stream.ofNullable(second);
+    }
+
+    boolean isLane() {
+        return awaited().anyMatch(again -> again.outcome() instanceof Outcome.Reference) && mayBeLane();
+    }
+
+    /** Also if the name is gone. */
+    boolean mayBeLane() {
+        return awaited().anyMatch(again -> !Objects.equals(again.outcome(), first));
+    }
+
+    /** Fingerprints are saved, so this cannot change. */
+    long identityOfLane() {
+        return Fingerprint.mix(Fingerprint.hash(name.getBytes(UTF_8)), Fingerprint.hash(lane.getBytes(UTF_8)));
+    }
+
+    private static Held held(Remote reference, ClientScope scope) {
+        return scope.own(Objects.requireNonNull(References.handleOf(reference)));
+    }
+}
