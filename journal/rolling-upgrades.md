@@ -18,11 +18,12 @@
 A client is different, since it may be older than the cluster. Its hello gives its range, and the welcome names the version of that connection.
 
 Two nodes that cannot read each other exchange the map and part. The one that is behind then catches up, or finds that its release lacks the version, and exits. That needs no message of its own.
-A node with an empty folder starts at its release's oldest version, since it may be joining a cluster that can still go back. So does a new cluster.
+A node with an empty folder starts at its release's oldest version, since it may be joining a cluster that can still go back. So does a new cluster, and `init` then raises it to the newest version that its founders share. Otherwise a new cluster would lack the fixes that wait for that version.
+Founding straight at it was not chosen: nodes make the first map by themselves, so two of one number would differ. If `init` is interrupted just before the raise, `status` shows the command for it.
 
 ## Adding a version
 
-The made-up next release, `audit/next-release/version-5.patch`, does each of these.
+The made-up next release, `audit/next-release/version-6.patch`, does each of these.
 
 1. Make `Versions.OF_RELEASE` the last release's newest and the new one.
 2. Give each new form a new tag, and always read both. Write it only from the new version on. That is `Store.version()` in a kernel, the connection's for a client, and otherwise the map's.

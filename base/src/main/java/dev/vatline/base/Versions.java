@@ -13,7 +13,7 @@ public record Versions(int oldest, int newest) {
     /** That of release 0.5.0. A form or a rule that 0.4.0 lacks waits for it. */
     public static final int SECOND = 5;
 
-    public static final Versions OF_RELEASE = new Versions(4, 4);
+    public static final Versions OF_RELEASE = new Versions(4, 5);
 
     public boolean has(int version) {
         return oldest <= version && version <= newest;

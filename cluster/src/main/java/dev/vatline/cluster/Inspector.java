@@ -6,6 +6,7 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -81,7 +82,7 @@ public final class Inspector implements AutoCloseable {
     }
 
     /**
-     * Founds the cluster, and waits until it serves. Returns false if it was running already. Throws if it has run before
+     * Founds the cluster at its nodes' newest version, and waits until it serves. Returns false if it was running already. Throws if it has run before
      * and its map has no leader now, or if the time is up.
      *
      * @param waiting hears again and again what it waits for, and can end the wait by throwing
@@ -95,20 +96,42 @@ public final class Inspector implements AutoCloseable {
             isNew |= verdict instanceof AdminReply.Done;
             AdminReply state = verdict instanceof AdminReply.Unavailable ? verdict : ask(new AdminRequest.Status());
             Health health = state instanceof AdminReply.Reports reports ? new Health(reports) : null;
+            String trouble;
             if (health != null && health.lead(Charter.KEEPERS) != null && (!isNew || health.isServing())) {
-                return isNew;
-            }
-            if (!isNew && verdict instanceof AdminReply.Refused(String reason)) {
+                Optional<String> remaining = isNew ? raiseToNewest((AdminReply.Reports) state) : Optional.empty();
+                if (remaining.isEmpty()) {
+                    return isNew;
+                }
+                trouble = remaining.get();
+            } else if (!isNew && verdict instanceof AdminReply.Refused(String reason)) {
                 throw new IllegalStateException(Labels.printable(reason));
+            } else {
+                trouble = health == null ? state.reason() : health.problems().getFirst();
             }
-            String trouble = Labels.printable(
-                    health == null ? state.reason() : health.problems().getFirst());
+            trouble = Labels.printable(trouble);
             if (System.nanoTime() - startNanos >= limit.toNanos()) {
                 throw new IllegalStateException("after %d s: %s".formatted(limit.toSeconds(), trouble));
             }
             waiting.accept(trouble);
             Tools.sleep(POLL_MILLIS);
         }
+    }
+
+    /** A new cluster has no release to go back to, so it gets the newest version that its nodes share. Says what remains of that. */
+    private Optional<String> raiseToNewest(AdminReply.Reports reports) {
+        int newest = reports.nodes().stream()
+                .mapToInt(node -> node.versions().newest())
+                .min()
+                .orElseThrow();
+        if (reports.clusterVersion() < newest) {
+            AdminReply reply = ask(new AdminRequest.Amend(new Amendment.Raise(newest)));
+            if (!(reply instanceof AdminReply.Done)) {
+                return Optional.of(reply.reason());
+            }
+        } else if (new UpgradeProgress(reports).isMigrated()) {
+            return Optional.empty();
+        }
+        return Optional.of("not every node is at version " + newest + " yet");
     }
 
     /** Whether one node gets an answer from another now, over their own connection. A no takes two seconds. */

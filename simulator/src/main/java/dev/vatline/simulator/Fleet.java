@@ -66,7 +66,7 @@ final class Fleet {
                 digest,
                 founders,
                 plan.backup == null ? null : plan.backup.manifest().origin().withNewToken(digest));
-        starter = new NodeStarter(plan, charter, engine, calendar);
+        starter = new NodeStarter(plan, charter.withClusterVersion(plan.clusterVersion), engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
         if (plan.backup == null) {
             charter.keepers().replicas().forEach(keeper -> nodes.get(keeper).permitFounding());

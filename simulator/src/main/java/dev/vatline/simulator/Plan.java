@@ -1,6 +1,7 @@
 package dev.vatline.simulator;
 
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Delivery;
@@ -33,6 +34,7 @@ public final class Plan {
     int zones;
     int replicas = 3;
     int kernelsPerNode = 1;
+    int clusterVersion = Versions.OF_RELEASE.newest();
     Placement placement = Placement.REGION;
     Delays delays = new Delays(Duration.ofNanos(100_000), Duration.ofMillis(40), 2);
     Duration fastestSync = Duration.ofNanos(200_000);
@@ -85,6 +87,12 @@ public final class Plan {
 
     public Plan kernelsPerNode(int count) {
         kernelsPerNode = count;
+        return this;
+    }
+
+    /** Begins at an earlier version than the newest, as a cluster is that has been upgraded and not yet raised. */
+    public Plan clusterVersion(int version) {
+        clusterVersion = version;
         return this;
     }
 

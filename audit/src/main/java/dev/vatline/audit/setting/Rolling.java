@@ -35,7 +35,7 @@ final class Rolling implements Setting {
 
         drill.restart("stop", nodes.get(0), next);
         drill.restart("stop", nodes.get(1), next);
-        drill.expectNoRaise(old, "run a release without version 5: " + nodes.get(2));
+        drill.expectNoRaise(old, "run a release without version 6: " + nodes.get(2));
         drill.restart("destroy", nodes.get(2), old);
 
         drill.restart("kill", nodes.get(1), old);
@@ -52,10 +52,10 @@ final class Rolling implements Setting {
         drill.expectNewForms(false);
 
         faults.say("raise the cluster's version");
-        next.run("cluster-version", "--raise-to", 5, "--wait", 0);
+        next.run("cluster-version", "--raise-to", 6, "--wait", 0);
         stage.cluster.node(nodes.get(0)).process().orElseThrow().destroyForcibly();
         drill.restart("kill", nodes.get(0), next);
-        old.run("cluster-version", "--raise-to", 5);
+        old.run("cluster-version", "--raise-to", 6);
         drill.expectRefused(nodes.get(1), old, "Run a later release");
         drill.expectRefusedWhenEmpty(nodes.get(1), old, "Run a later release");
         drill.start(nodes.get(1), next);

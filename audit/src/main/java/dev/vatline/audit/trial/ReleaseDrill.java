@@ -24,11 +24,11 @@ public record ReleaseDrill(Stage stage, Faults faults) {
     }
 
     public void expectNoRaise(Launcher command, String reason) {
-        Launcher.Reply reply = command.ask("cluster-version", "--raise-to", 5);
+        Launcher.Reply reply = command.ask("cluster-version", "--raise-to", 6);
         stage.expect(
                 Claim.RELEASE_GUARDS,
                 "the exit code, the reason and the version after " + reply,
-                List.of(1, true, 4),
+                List.of(1, true, 5),
                 List.of(
                         reply.exitCode(),
                         reply.output().contains(reason),
@@ -58,7 +58,7 @@ public record ReleaseDrill(Stage stage, Faults faults) {
                     "whether a " + sender + " has sent a new form",
                     areInUse,
                     stage.cluster.members().stream()
-                            .anyMatch(node -> node.log().contains("Reading version 5 from a " + sender)));
+                            .anyMatch(node -> node.log().contains("Reading version 6 from a " + sender)));
         }
     }
 

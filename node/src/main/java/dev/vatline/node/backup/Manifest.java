@@ -32,7 +32,7 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
     }
 
     boolean needsMigration() {
-        return rowFormat < Versions.OF_RELEASE.newest();
+        return rowFormat < Versions.OF_RELEASE.oldest();
     }
 
     public Origin origin() {
