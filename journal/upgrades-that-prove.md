@@ -32,7 +32,7 @@ A step or a field that holds such a promise is checked as state anyway.
 ## A constructor's new work
 
 A warning would scroll past in a script, so it is a refusal. The check lists the steps and calls that constructors can reach, by saved name. Comparing the constructor's whole code would refuse every added field.
-It does not see a second call of a method that the constructor already called.
+It now [counts them](what-migrations-must-prove.md) too.
 
 ## First values
 
@@ -88,7 +88,7 @@ needs a migration from each of that one's forms. If instead the record that its 
 
 A library counts because it could hide a clock, and so does a JDK class that only trusted programs may use. Joda-Money, Guava's immutable collections and Kotlin's collections have none, so they do not count.
 
-To leave empty a new field that only the constructor sets or fills, make the newest migration an empty method, or allow removals.
+To leave empty a new field that only the constructor sets or fills, add a migration and use `--vouch empty:FIELD`.
 
 A rollback is refused if that version cannot run, or if an earlier release stored it with its parameters in another order.
 

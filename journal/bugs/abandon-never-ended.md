@@ -11,7 +11,7 @@ Until the command ends, the lost shards have no heir, no vat moves and `end` wai
 A fourth fault was in the same code. An heir counts a program as version 1, and so sent its history to no new kernel. After a second loss, an upgrade
 that misread old rows was accepted. An heir now passes on the history that it was given.
 
-**Cost.** If a program cannot be loaded and no kernel has its history, its next upgrade is checked against nothing.
+**Cost.** If a program cannot be loaded and no kernel has its history, its next upgrade [needs the deployer's word](upgrade-checked-against-nothing.md).
 
 **Test.** `LargeVatsTest`, `InheritedSessionsTest` and two in `RegistryTest`. The first measures the page, and no real node was run out of heap.
 

@@ -11,6 +11,6 @@ With no migration it was refused, with the advice to add one, though a migration
 A newest migration with an empty body still lets fields start as zero, null or empty, since it can have no other purpose. That does not hold for a `final` field that is no collection.
 
 **Cost.** More upgrades are refused. One that was accepted earlier goes on as it did, and so does the class path, since parking their sleepers would stop programs that meant the zero.
-A migration that assigns the field on only some of its paths passes. So does a field with an initializer that the constructor goes on to change, and a table that it fills, since steps may fill that later.
+The gaps that this left, and both excuses, [were closed later](new-table-stayed-empty.md).
 
 **Tests.** `FirstValuesTest.aMigrationThatLeavesItUnset*` and the three after it.

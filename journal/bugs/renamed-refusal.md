@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** It is the saved name if there is one, and `is` takes either name.
 
-**Cost.** A caller that compares `type()` with the new name of a marked class must compare it with the first. Exceptions are not part of the upgrade's check, so a rename with no mark is still accepted.
+**Cost.** A caller that compares `type()` with the new name of a marked class must compare it with the first. A rename with no mark is [now refused](exception-renamed-with-no-mark.md).
 
 **Test.** `RenamedRefusalTest`.

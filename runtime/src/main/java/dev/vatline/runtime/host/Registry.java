@@ -4,6 +4,8 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.runtime.program.Conduct;
+import dev.vatline.runtime.program.ConductCheck;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
@@ -134,7 +136,11 @@ record Registry(
                 .requireDeployable(() -> jar, vouches)
                 .durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types), vouches);
-        List<Upgrade.Problem> problems = upgrade.problems(intent == Intent.UPGRADE_WITH_REMOVALS);
+        List<Upgrade.Problem> problems = ConductCheck.problems(
+                upgrade,
+                past.conduct(newestDigest(name, before)),
+                Conduct.of(jar, types),
+                intent == Intent.UPGRADE_WITH_REMOVALS);
         boolean mayBeRolledBack = before.current() < before.digests().size() || inheritedDoubts.containsKey(name);
         if (problems.isEmpty() && mayBeRolledBack) {
             problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));
@@ -143,7 +149,28 @@ record Registry(
             throw new Refusals.UpgradeRefused(
                     problems.stream().map(new Declarations(jar, types)::show).collect(Collectors.joining("\n")));
         }
+        if (saved.hasLostVersions() && !vouches.has(Vouches.Claim.HISTORY, name)) {
+            throw new Refusals.UpgradeRefused(
+                    "what the earlier versions of " + name + " could have saved was lost with a kernel, so"
+                            + " this upgrade cannot be fully checked: deploy them in order on a local cluster, and try it there; if it passes, use "
+                            + Vouches.Claim.HISTORY.option(name));
+        }
         return Optional.of(upgrade.merged());
+    }
+
+    /** The jars that {@link #releaseNow} would compare if it ran now. */
+    List<byte[]> jarsOfRelease(String name, byte[] jar) {
+        Registration at = programs.get(name);
+        return at == null ? List.of(jar) : List.of(jar, past.jar(newestDigest(name, at)));
+    }
+
+    /** Of the newest version that has not been dropped. */
+    private String newestDigest(String name, Registration at) {
+        int version = at.digests().size();
+        while (!versions.has(name, version)) {
+            version--;
+        }
+        return at.digest(version);
     }
 
     /** The jars that {@link #revertNow} would compare if it ran now. */
@@ -259,10 +286,17 @@ record Registry(
         if (!digests.contains(digest)) {
             jars.put(digest, jar);
             Schema schema = past.stored(digest);
+            Schema all = before == null ? schema : new Upgrade(past.saved(name), schema).merged();
+            // The releases that judged no libraries also gave the kernels no history.
+            boolean mayLackVersions =
+                    schema.parts().isEmpty() || installation.judged().isEmpty();
+            boolean isLost = (mayLackVersions && !histories.containsKey(name))
+                    || (before != null && past.saved(name).hasLostVersions());
             if (schema.parts().isEmpty()) {
-                notes.add("the program " + name + " cannot be loaded, so its next upgrade may not be fully checked");
+                notes.add("the program " + name + " cannot be loaded, so its next upgrade may need "
+                        + Vouches.Claim.HISTORY.option(name));
             }
-            schemas.put(name, before == null ? schema : new Upgrade(past.saved(name), schema).merged());
+            schemas.put(name, isLost ? all.withLostVersions() : all);
             digests = append(digests, digest);
             boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
             current = isOlder ? current : digests.size();
@@ -340,7 +374,9 @@ record Registry(
         }
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel keeps the history for this shard's heir.
-        if (at.digests().size() > 1 || histories.containsKey(name)) {
+        if (at.digests().size() > 1
+                || histories.containsKey(name)
+                || past.saved(name).hasLostVersions()) {
             sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.

@@ -57,6 +57,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     /** Saves a step that runs once a jar can be checked. */
     private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
         loading.cache().checkAhead(jar);
-        return loading.whenLoaded(program, List.of(jar), registry.past().complete(program), step);
+        return loading.whenLoaded(
+                program, registry.jarsOfRelease(program, jar), registry.past().complete(program), step);
     }
 }

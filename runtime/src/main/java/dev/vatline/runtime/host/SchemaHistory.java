@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
+import dev.vatline.runtime.program.Conduct;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
@@ -60,6 +61,14 @@ record SchemaHistory(
         } catch (ProgramRefused _) {
             // This release refuses what an earlier one ran, and an upgrade is the way out.
             return Schema.empty();
+        }
+    }
+
+    Conduct conduct(String digest) {
+        try {
+            return Conduct.of(jar(digest), loaded(digest).durableTypes());
+        } catch (ProgramRefused _) {
+            return Conduct.UNKNOWN;
         }
     }
 

@@ -102,32 +102,6 @@ final class Absences {
         return mayBeAbsent ? path + " may be new to an object, and " + Initializers.ADVICE : null;
     }
 
-    /** Why a new migration would leave an old object with no value for a field that only a constructor sets, or null. */
-    static @Nullable String unset(String path, Part field, Schema saved, Schema next) {
-        if (!field.is(Mark.UNSET) || !wasRun(Role.FIELD, field.parent(), saved)) {
-            return null;
-        }
-        String name = path.substring(field.parent().length());
-        boolean isJudged = !field.is(Mark.TAKEN) && has(saved, path);
-        String form = field.parent();
-        while (next.parts().containsKey(next.formAfter(form))) {
-            form = next.formAfter(form);
-            isJudged |= has(saved, form + name);
-        }
-        // With no new form, it is judged as any field that is added.
-        return isJudged || saved.parts().containsKey(form)
-                ? null
-                : path
-                        + " is set only by the constructor, which does not run for old objects, and the @Migration from form "
-                        + next.numberOf(field.parent())
-                        + " leaves it zero, null or empty: assign it there, and if it is final, remove that; if you mean it, allow removals";
-    }
-
-    private static boolean has(Schema saved, String path) {
-        Part part = saved.parts().get(path);
-        return part != null && !part.is(Mark.REMOVED);
-    }
-
     /**
      * Why a migration cannot take a field, or null. A cluster can skip versions, so it may never have run the form, or the
      * version that added the field.

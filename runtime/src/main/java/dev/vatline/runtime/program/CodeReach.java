@@ -7,7 +7,6 @@ import dev.vatline.api.Durable;
 import dev.vatline.runtime.bytecode.Constructors;
 import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.runtime.bytecode.OwnCode;
-import dev.vatline.values.Migrator;
 import dev.vatline.values.SavedNames;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -79,6 +78,14 @@ final class CodeReach {
                             .descriptorString());
         }
 
+        static Method canonical(Class<?> record) {
+            String descriptor = Arrays.stream(record.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .map(Class::descriptorString)
+                    .collect(Collectors.joining("", "(", ")V"));
+            return new Method(SourceLines.nameOf(record), INIT_NAME, descriptor);
+        }
+
         static Method initializer(String owner, String field) {
             return new Method(owner, INITIALIZER, field);
         }
@@ -96,6 +103,7 @@ final class CodeReach {
     private final Map<String, List<String>> ancestries = new HashMap<>();
     private final Map<ClassModel, Constructors> constructors = new HashMap<>();
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
+    private final Map<Method, Flow> flows = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
         this.classes = classes;
@@ -103,11 +111,7 @@ final class CodeReach {
 
     /** Differs between versions if a record's constructor may make something else of the same components. */
     String fingerprintOfRecord(Class<?> type) {
-        String descriptor = Arrays.stream(type.getRecordComponents())
-                .map(RecordComponent::getType)
-                .map(Class::descriptorString)
-                .collect(Collectors.joining("", "(", ")V"));
-        Method constructor = new Method(SourceLines.nameOf(type), INIT_NAME, descriptor);
+        Method constructor = Method.canonical(type);
         List<Instruction> code = instructions(constructor);
         boolean mayChangeAnArray = hasArray(type) && code.stream().anyMatch(CodeReach::mayWriteToAnArray);
         return isPlain(code) && !mayChangeAnArray ? PLAIN : fingerprint(List.of(constructor));
@@ -208,45 +212,42 @@ final class CodeReach {
 
     /**
      * The fields that a durable class's constructors set or fill by way of another class: an ancestor's constructor calls
-     * an override, or a constructor hands the object to someone. {@link Initializers} sees one class at a time.
+     * an override, or a constructor hands the object to someone or writes {@code super.field}.
+     * {@link Initializers} sees one class at a time.
      */
     Set<String> setByOthers(Class<?> type) {
         List<String> lineage = lineage(SourceLines.nameOf(type));
         Set<Method> crossed = new LinkedHashSet<>();
+        Set<String> fields = new HashSet<>();
         for (String level : lineage) {
             for (Method own : reach(
                     methodsOf(level, INIT_NAME::equals),
                     lineage,
                     next -> next.owner.equals(level) && !next.isConstant())) {
                 callees(own, lineage).filter(next -> !next.owner.equals(level)).forEach(crossed::add);
+                changedIn(own, owner -> !owner.equals(level) && lineage.contains(owner))
+                        .forEach(fields::add);
             }
         }
-        return changedBy(List.copyOf(crossed), lineage);
-    }
-
-    /** The fields of a durable class that a migration may set or fill. */
-    Set<String> setBy(Migrator migration, Class<?> type) {
-        return changedBy(List.of(Method.of(migration.method())), lineage(SourceLines.nameOf(type)));
-    }
-
-    boolean doesNothing(Migrator migration) {
-        return instructions(Method.of(migration.method())).size() <= 1;
+        fields.addAll(changedBy(List.copyOf(crossed), lineage));
+        return fields;
     }
 
     private Set<String> changedBy(List<Method> roots, List<String> lineage) {
         Predicate<Method> isFollowed =
                 next -> !next.isConstant() && !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
-        Set<String> fields = new HashSet<>();
-        for (Method method : reach(roots.stream().filter(isFollowed).toList(), lineage, isFollowed)) {
-            for (Instruction instruction : instructions(method)) {
-                if (instruction instanceof FieldInstruction access
-                        && lineage.contains(access.owner().asInternalName())
-                        && Constructors.mayChange(access)) {
-                    fields.add(access.name().stringValue());
-                }
-            }
-        }
-        return fields;
+        return reach(roots.stream().filter(isFollowed).toList(), lineage, isFollowed).stream()
+                .flatMap(method -> changedIn(method, lineage::contains))
+                .collect(Collectors.toSet());
+    }
+
+    private Stream<String> changedIn(Method method, Predicate<String> isOwner) {
+        return instructions(method).stream()
+                .flatMap(instruction -> instruction instanceof FieldInstruction access
+                                && isOwner.test(access.owner().asInternalName())
+                                && Constructors.mayChange(access)
+                        ? Stream.of(access.name().stringValue())
+                        : Stream.empty());
     }
 
     /** A key's records cannot contain themselves. */
@@ -287,9 +288,17 @@ final class CodeReach {
     }
 
     /** It leaves out lines and the program's own names, so moving or renaming code does not change it. */
-    private String fingerprint(List<Method> roots) {
-        return fingerprint(
-                roots, List.of(), (owner, member) -> classes.containsKey(owner) ? "own" : owner + "." + member);
+    String fingerprint(List<Method> roots) {
+        return fingerprint(roots, List.of(), this::outsideName);
+    }
+
+    /** The same, of some instructions and some methods. */
+    String fingerprint(List<Instruction> statement, List<Method> used) {
+        return statement.stream().map(each -> describe(each, this::outsideName)).toList() + fingerprint(used);
+    }
+
+    private String outsideName(String owner, String member) {
+        return classes.containsKey(owner) ? "own" : owner + "." + member;
     }
 
     /** @param naming gives the word for a class's member */
@@ -365,13 +374,44 @@ final class CodeReach {
     Stream<Method> callees(Method caller, List<String> lineage) {
         return callees
                 .computeIfAbsent(lineage, _ -> new HashMap<>())
-                .computeIfAbsent(caller, _ -> findCallees(caller, lineage))
+                .computeIfAbsent(caller, _ -> findCallees(instructions(caller), caller, lineage))
                 .stream();
     }
 
-    private List<Method> findCallees(Method caller, List<String> lineage) {
+    /** What some of a method's instructions call or read, while it works on an object of this class. */
+    List<Method> calledBy(List<Instruction> part, Method caller, Class<?> type) {
+        return findCallees(part, caller, lineage(SourceLines.nameOf(type)));
+    }
+
+    /**
+     * The methods with code that an instruction may call, or make a function of.
+     *
+     * @param isOnTheObject whether its first operand is known to be the object of this class
+     */
+    List<Method> targets(Instruction instruction, Method caller, Class<?> type, boolean isOnTheObject) {
+        List<Method> all = isOnTheObject
+                        && instruction instanceof InvokeInstruction call
+                        && call.opcode() == Opcode.INVOKEINTERFACE
+                ? resolve(
+                                ancestry(SourceLines.nameOf(type)),
+                                call.name().stringValue(),
+                                call.type().stringValue())
+                        .stream()
+                        .toList()
+                : calledBy(List.of(instruction), caller, type);
+        return all.stream()
+                .distinct()
+                .filter(method -> flowOf(method).size() > 0)
+                .toList();
+    }
+
+    Flow flowOf(Method method) {
+        return flows.computeIfAbsent(method, _ -> new Flow(elements(method)));
+    }
+
+    private List<Method> findCallees(List<Instruction> part, Method caller, List<String> lineage) {
         List<Method> called = new ArrayList<>();
-        for (Instruction instruction : instructions(caller)) {
+        for (Instruction instruction : part) {
             if (instruction instanceof InvokeInstruction call) {
                 receivers(call, caller, lineage)
                         .forEach(owners -> resolve(

@@ -17,10 +17,12 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -58,6 +60,7 @@ public final class Jar {
     private final Map<String, byte[]> files = new TreeMap<>();
     private final Map<String, ClassModel> all = new TreeMap<>();
     private final Libraries libraries = new Libraries();
+    private final Map<String, Set<String>> mentions = new HashMap<>();
     private int room = MAX_UNPACKED_BYTES;
 
     Jar(byte[] stored) {
@@ -142,6 +145,30 @@ public final class Jar {
                 pending,
                 name -> own.containsKey(name) || !isFollowed.test(name) ? own.get(name) : libraries.model(name),
                 Jar::addMentionedOrNamed);
+    }
+
+    /** The program's classes, and those of its libraries that were written for vats. */
+    NavigableMap<String, ClassModel> classesOfVats() {
+        Set<String> own = programClasses().keySet();
+        return reachableClasses(name -> !ReviewedLibraries.has(name) && usesTheApi(name, own));
+    }
+
+    /** By itself, or by a class that it mentions, such as a remote interface. */
+    private boolean usesTheApi(String name, Set<String> own) {
+        return mentionedBy(name)
+                .flatMap(other -> Stream.concat(Stream.of(other), mentionedBy(other)))
+                .anyMatch(other -> other.startsWith(AllowList.packageOf(DURABLE)) || own.contains(other));
+    }
+
+    private Stream<String> mentionedBy(String libraryClass) {
+        return mentions
+                .computeIfAbsent(libraryClass, _ -> {
+                    Deque<String> all = new ArrayDeque<>();
+                    Stream.ofNullable(libraries.model(libraryClass))
+                            .forEach(model -> model.constantPool().forEach(entry -> addMentioned(entry, all)));
+                    return Set.copyOf(all);
+                })
+                .stream();
     }
 
     private static NavigableMap<String, ClassModel> closure(

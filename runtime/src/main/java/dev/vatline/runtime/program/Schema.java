@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * @param isComplete false if an earlier release wrote it, which noted less
  */
 public record Schema(NavigableMap<String, Part> parts, Signatures signatures, boolean isComplete) {
+    /** The path of a part that stands for versions of which nothing is known. An upgrade that is accepted drops it. */
+    private static final String LOST = "lost versions";
+
     /** As the first three releases saved it. */
     record Incomplete(NavigableMap<String, Part> parts, boolean isExact, boolean hasHistory) {}
 
@@ -73,9 +76,8 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         TAKEN,
         /** A field whose first value cannot be given to an old object, and that no migration begins by assigning. */
         UNCLEAR,
-        /** A field in an earlier form that only a constructor sets, and that the migration from that form leaves unset. */
+        /** Only release 0.4.0 wrote this and the next. A {@link Conduct} has taken their place. */
         UNSET,
-        /** Work that some migration does not start. */
         UNSTARTED,
         /** A field in an earlier form that the migration from that form begins by assigning, and does not take. */
         OVERWRITTEN
@@ -115,7 +117,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
     /** Of a jar and its durable classes. */
     public static Schema of(byte[] jar, Collection<ObjectType> types) {
         CodeReach code = new CodeReach(new Jar(jar).programClasses());
-        SchemaBuilder builder = new SchemaBuilder(code, new StartedWork(code, types));
+        SchemaBuilder builder = new SchemaBuilder(code, types);
         types.forEach(builder::addClass);
         return new Schema(builder.parts(), SignatureReader.read(code, types), true);
     }
@@ -142,8 +144,21 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
     /** This, with all that the versions of a lost shard could have saved. */
     public Schema inheriting(Schema history) {
         NavigableMap<String, Part> all = new TreeMap<>(parts);
+        all.remove(LOST);
         all.putAll(history.parts);
         return new Schema(all, signatures.followedBy(history.signatures, Vouches.NONE), history.isComplete);
+    }
+
+    /** This, and whatever else some unknown versions saved. */
+    public Schema withLostVersions() {
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        all.put(LOST, new Part(Role.CONTENT, "", LOST, Optional.empty(), Set.of()));
+        // With no parts, its jar could not be loaded. That is tried again before an upgrade.
+        return new Schema(all, signatures, isComplete && !parts.isEmpty());
+    }
+
+    public boolean hasLostVersions() {
+        return parts.isEmpty() || parts.containsKey(LOST);
     }
 
     /** Whether a saved record may have a component that the newest version does not declare. */

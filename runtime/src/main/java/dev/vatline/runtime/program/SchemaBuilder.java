@@ -18,6 +18,7 @@ import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -38,7 +39,8 @@ final class SchemaBuilder {
     private static final int MAX_PARTS = 30_000;
 
     private final CodeReach code;
-    private final StartedWork work;
+    private final Collection<ObjectType> types;
+    private final Map<RecordShape, List<String>> records = new LinkedHashMap<>();
     private final NavigableMap<String, Part> parts = new TreeMap<>();
 
     /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
@@ -52,13 +54,18 @@ final class SchemaBuilder {
     /** How many results enclose the current part. */
     private int results;
 
-    SchemaBuilder(CodeReach code, StartedWork work) {
+    SchemaBuilder(CodeReach code, Collection<ObjectType> types) {
         this.code = code;
-        this.work = work;
+        this.types = types;
     }
 
     NavigableMap<String, Part> parts() {
         return parts;
+    }
+
+    /** The paths at which each record is. */
+    Map<RecordShape, List<String>> records() {
+        return records;
     }
 
     void addClass(ObjectType type) {
@@ -69,15 +76,7 @@ final class SchemaBuilder {
                 Role.CLASS,
                 "",
                 outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
-        Set<String> setByOthers = code.setByOthers(type.type());
-        Set<String> read = code.readByConstructors(type.type());
-        Set<Field> filled = type.slots().values().stream()
-                .filter(slot -> read.contains(slot.field().getName()) && ObjectType.hasContainerInside(slot))
-                .map(ObjectType.Slot::field)
-                .collect(Collectors.toSet());
-        Predicate<Field> needsConstructor = field -> type.needsConstructor(field)
-                || filled.contains(field)
-                || (field.getType() != Optional.class && setByOthers.contains(field.getName()));
+        Predicate<Field> needsConstructor = needsConstructor(type);
         for (int form = 1; form <= type.form(); form++) {
             addFields(type, form, needsConstructor);
         }
@@ -100,14 +99,23 @@ final class SchemaBuilder {
         addWork(type);
     }
 
+    /** Whether an object that was saved without a field or a table could not be given its first value. */
+    Predicate<Field> needsConstructor(ObjectType type) {
+        Set<String> setByOthers = code.setByOthers(type.type());
+        Set<String> read = code.readByConstructors(type.type());
+        Set<Field> filled = type.slots().values().stream()
+                .filter(slot -> read.contains(slot.field().getName()) && ObjectType.hasContainerInside(slot))
+                .map(ObjectType.Slot::field)
+                .collect(Collectors.toSet());
+        return field -> type.needsConstructor(field)
+                || filled.contains(field)
+                || (field.getType() != Optional.class && setByOthers.contains(field.getName()));
+    }
+
+    /** For a node of cluster version 4, which would take all of it for new at the next upgrade. */
     private void addWork(ObjectType type) {
-        List<Set<String>> ofMigrations = type.migrations().stream()
-                .map(migration -> work.ofMigration(migration, type.type()))
-                .toList();
-        for (String started : work.ofConstructors(type.type())) {
-            String path = type.savedName() + " starts " + started;
-            add(path, Role.WORK, type.savedName(), started);
-            mark(path, Mark.UNSTARTED, !ofMigrations.stream().allMatch(each -> each.contains(started)));
+        for (String started : new StartedWork(code, types, type.type()).namesFrom(code.constructorsOf(type.type()))) {
+            add(type.savedName() + " starts " + started, Role.WORK, type.savedName(), started);
         }
     }
 
@@ -124,7 +132,6 @@ final class SchemaBuilder {
             fields.putAll(taken);
             inEarlierForm(() -> addAll(parent, Role.FIELD, fields));
             taken.keySet().forEach(field -> mark(Schema.fieldPath(parent, field), Mark.TAKEN, true));
-            markUnset(type, form, needsConstructor);
         }
         type.slots().forEach((field, slot) -> {
             String path = Schema.fieldPath(parent, field);
@@ -155,25 +162,6 @@ final class SchemaBuilder {
     private String firstValue(ObjectType.Slot slot) {
         return code.fingerprintOfInitializer(slot.field())
                 .orElse(Literals.ofDefault(slot.shape().ofAbsent()));
-    }
-
-    /** A newest migration that does nothing is there only to let fields start as zero, null or empty. */
-    private void markUnset(ObjectType type, int form, Predicate<Field> needsConstructor) {
-        Set<String> set = code.setBy(type.migrations().get(form - 1), type.type());
-        boolean isMeant = code.doesNothing(type.migrations().getLast());
-        type.slots().forEach((name, slot) -> {
-            Field field = slot.field();
-            boolean couldBeSet = !Initializers.isFinal(field)
-                    || (!field.getType().isPrimitive() && slot.shape().ofAbsent() != null);
-            mark(
-                    Schema.fieldPath(Schema.formPath(type.savedName(), form), name),
-                    Mark.UNSET,
-                    needsConstructor.test(field)
-                            && !Initializers.hasInitializer(field)
-                            && !Initializers.isVariable(field)
-                            && !set.contains(field.getName())
-                            && !(isMeant && couldBeSet));
-        });
     }
 
     private void addMethods(Role role, String parent, RemoteType methods) {
@@ -274,6 +262,11 @@ final class SchemaBuilder {
     }
 
     private void addForms(String path, RecordShape record) {
+        for (Shape writer : record.lineage()) {
+            if (writer instanceof RecordShape each) {
+                records.computeIfAbsent(each, _ -> new ArrayList<>()).add(path);
+            }
+        }
         List<Migrator> migrations = record.migrations();
         for (int form = 1; form <= migrations.size(); form++) {
             String parent = addForm(path, form);

@@ -4,57 +4,158 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.bytecode.OwnCode;
+import dev.vatline.runtime.program.CodeReach.Method;
 import dev.vatline.runtime.vat.ObjectType;
-import dev.vatline.values.Migrator;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The steps that constructors and migrations save and the calls that they send, in words such as {@code the step net}. */
+/** The steps that one class's constructors and migrations save, the calls that they send and the objects that they make. */
 final class StartedWork {
+    /**
+     * One kind of work.
+     *
+     * @param what in words such as {@code the step net}
+     * @param guard empty if it is sure to be started once. Otherwise a fingerprint of the code that decides how often.
+     * @param mayRepeat whether that can be more than once
+     */
+    record Start(String what, String guard, boolean mayRepeat) {}
+
+    /** Comes before the saved name of a durable class, whose own constructor is judged by itself. */
+    static final String NEW = "a new ";
+
     private final CodeReach code;
     private final List<RemoteType> steps;
+    private final Class<?> type;
+    private final Map<Method, Map<Start, Long>> counts = new HashMap<>();
+    private final Set<Method> entered = new HashSet<>();
 
-    StartedWork(CodeReach code, Collection<ObjectType> types) {
+    StartedWork(CodeReach code, Collection<ObjectType> types, Class<?> type) {
         this.code = code;
-        steps = types.stream().flatMap(type -> Stream.ofNullable(type.steps())).toList();
+        this.type = type;
+        steps = types.stream().flatMap(each -> Stream.ofNullable(each.steps())).toList();
     }
 
-    Set<String> ofConstructors(Class<?> type) {
-        return of(code.constructorsOf(type), type);
-    }
-
-    Set<String> ofMigration(Migrator migration, Class<?> type) {
-        return of(List.of(CodeReach.Method.of(migration.method())), type);
-    }
-
-    private Set<String> of(List<CodeReach.Method> roots, Class<?> type) {
+    /** The steps and calls that these can reach. */
+    Set<String> namesFrom(List<Method> roots) {
         return code.runBy(roots, type).stream()
                 .flatMap(method -> code.instructions(method).stream())
-                .flatMap(OwnCode::called)
-                .filter(OwnCode.Callee::isByInterface)
-                .flatMap(callee -> describe(callee.owner(), callee.name(), type.getClassLoader()))
+                .flatMap(this::sentBy)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private Stream<String> describe(String owner, String name, ClassLoader loader) {
+    /** For each kind of work, how many ways lead from a method to it. */
+    Map<Start, Long> of(Method method) {
+        Map<Start, Long> known = counts.get(method);
+        if (known != null) {
+            return known;
+        } else if (entered.size() == Interpreter.MAX_DEPTH || !entered.add(method)) {
+            return namesFrom(List.of(method)).stream()
+                    .collect(Collectors.toMap(
+                            what -> new Start(what, code.fingerprint(List.of(method)), true), _ -> 1L));
+        }
+        Map<Start, Long> all = new HashMap<>();
+        Flow flow = code.flowOf(method);
+        for (int index = 0; index < flow.size(); index++) {
+            add(method, flow, index, all);
+        }
+        entered.remove(method);
+        counts.put(method, all);
+        return all;
+    }
+
+    private void add(Method method, Flow flow, int index, Map<Start, Long> all) {
+        Instruction instruction = flow.at(index);
+        Map<Start, Long> here = new HashMap<>();
+        Stream.concat(sentBy(instruction), madeBy(instruction))
+                .forEach(what -> here.put(new Start(what, "", false), 1L));
+        List<Method> targets = makesAnother(flow, index) ? List.of() : code.targets(instruction, method, type, false);
+        targets.forEach(target -> of(target).forEach((start, count) -> here.merge(start, count, Long::sum)));
+        if (here.isEmpty()) {
+            return;
+        }
+        boolean repeats = flow.isInLoop(index) || isLooseFunction(flow, index);
+        boolean isOnce = !repeats && targets.size() <= 1 && !flow.canSkip(index);
+        Map<String, Set<String>> guards = new HashMap<>();
+        Set<String> repeated = new HashSet<>();
+        here.forEach((start, count) -> {
+            if (isOnce && start.guard.isEmpty()) {
+                all.merge(start, count, Long::sum);
+                return;
+            }
+            if (repeats || start.mayRepeat || count > 1 || guards.containsKey(start.what)) {
+                repeated.add(start.what);
+            }
+            guards.computeIfAbsent(start.what, _ -> new TreeSet<>()).add(start.guard + "*" + count);
+        });
+        guards.forEach((what, inner) -> {
+            byte[] guard = (inner + Slice.fingerprint(code, method, index, type)).getBytes(StandardCharsets.UTF_8);
+            all.merge(new Start(what, Jar.digest(guard), repeated.contains(what)), 1L, Long::sum);
+        });
+    }
+
+    /** Whether it makes a function that may be run any number of times. */
+    private static boolean isLooseFunction(Flow flow, int index) {
+        return flow.at(index) instanceof InvokeDynamicInstruction
+                && !(flow.at(index + 1) instanceof InvokeInstruction call
+                        && Set.of("schedule", "whenCut").contains(call.name().stringValue()));
+    }
+
+    /** Whether it calls the constructor of a new durable object, and not an ancestor's or another of its own. */
+    private boolean makesAnother(Flow flow, int index) {
+        return flow.at(index) instanceof InvokeInstruction call
+                && Interpreter.isConstruction(call)
+                && code.isDurable(call.owner().asInternalName())
+                && IntStream.range(0, index)
+                        .anyMatch(earlier -> flow.at(earlier) instanceof NewObjectInstruction made
+                                && made.className().equals(call.owner()));
+    }
+
+    private Stream<String> madeBy(Instruction instruction) {
+        return instruction instanceof NewObjectInstruction made
+                        && code.isDurable(made.className().asInternalName())
+                ? load(made.className().asInternalName(), type.getClassLoader())
+                        .map(other -> NEW + SavedNames.ofClass(other))
+                : Stream.empty();
+    }
+
+    private Stream<String> sentBy(Instruction instruction) {
+        return OwnCode.called(instruction)
+                .filter(OwnCode.Callee::isByInterface)
+                .flatMap(callee ->
+                        load(callee.owner(), type.getClassLoader()).flatMap(owner -> describe(owner, callee.name())));
+    }
+
+    private Stream<String> describe(Class<?> owner, String name) {
+        boolean isStep = steps.stream().anyMatch(each -> owner.isAssignableFrom(each.type()));
+        boolean isCall = owner == Directory.class || (Remote.class.isAssignableFrom(owner) && owner != Promise.class);
+        return isStep || isCall
+                ? Arrays.stream(owner.getMethods())
+                        .filter(method -> method.getName().equals(name))
+                        .map(method -> (isStep ? "the step " : "the call ") + SavedNames.of(method, name))
+                : Stream.empty();
+    }
+
+    /** Nothing if the class is missing. Code that uses one can only throw. */
+    static Stream<Class<?>> load(String internalName, ClassLoader loader) {
         try {
-            Class<?> type = Class.forName(owner.replace('/', '.'), false, loader);
-            boolean isStep = steps.stream().anyMatch(each -> type.isAssignableFrom(each.type()));
-            boolean isCall = type == Directory.class || (Remote.class.isAssignableFrom(type) && type != Promise.class);
-            return isStep || isCall
-                    ? Arrays.stream(type.getMethods())
-                            .filter(method -> method.getName().equals(name))
-                            .map(method -> (isStep ? "the step " : "the call ") + SavedNames.of(method, name))
-                    : Stream.empty();
+            return Stream.of(Class.forName(internalName.replace('/', '.'), false, loader));
         } catch (ClassNotFoundException | LinkageError _) {
-            // Code that mentions a missing class starts nothing.
             return Stream.empty();
         }
     }

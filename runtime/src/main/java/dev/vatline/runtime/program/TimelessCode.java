@@ -99,7 +99,7 @@ final class TimelessCode {
     }
 
     /** The clocks in the classes that an isolated program may use are few, and {@link Dependence} has them all. */
-    private static boolean hidesNoClock(String type) {
+    static boolean hidesNoClock(String type) {
         return type.startsWith("[") || AllowList.allowsClass(type) || ReviewedLibraries.hasNoClock(type);
     }
 

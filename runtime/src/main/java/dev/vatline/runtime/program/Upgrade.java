@@ -59,7 +59,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
         this(saved, next, Vouches.NONE);
     }
 
-    /** The reasons to refuse it. */
+    /** The reasons that the schemas give to refuse it. {@link ConductCheck} adds those of the code. */
     public List<Problem> problems(boolean allowRemovals) {
         List<Problem> problems = new ArrayList<>();
         saved.parts().forEach((path, before) -> {
@@ -85,7 +85,6 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
         });
         next.parts().forEach((path, after) -> {
             add(path, Absences.unclear(path, after, saved), problems);
-            add(path, allowRemovals ? null : Absences.unset(path, after, saved, next), problems);
             if (isAdded(path, after)) {
                 add(path, addition(path, after, allowRemovals), problems);
             } else if (after.is(Mark.TAKEN)) {
@@ -292,23 +291,16 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                 after.is(Mark.NEEDS_VALUE)
                         ? path + constructed + ": give it an initializer, or add a @Migration that assigns it"
                         : null;
-            case TABLE ->
-                after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent())
-                        ? path + constructed + ": add a @Migration"
+            case TABLE -> {
+                String table = path.replace("{}", "");
+                yield after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent()) && !vouches.has(Claim.EMPTY, table)
+                        ? path + constructed + ": add a @Migration that fills it; if they do not need it, use "
+                                + Claim.EMPTY.option(table)
                         : null;
-            case WORK -> unstarted(after);
+            }
             case CONTENT -> after.type().equals(LOOKALIKE) && !allowRemovals ? after.parent() + SAME_FORM : null;
             default -> null;
         };
-    }
-
-    private @Nullable String unstarted(Part work) {
-        String type = work.parent();
-        return (gainsForm(type) && !work.is(Mark.UNSTARTED)) || vouches.has(Claim.CONSTRUCTOR, type)
-                ? null
-                : "the constructor of " + type + " now starts " + work.type()
-                        + ", and does not run for old objects: add a @Migration, and start it in the one from each form;"
-                        + " if they do not need it, use " + Claim.CONSTRUCTOR.option(type);
     }
 
     private boolean gainsForm(String type) {

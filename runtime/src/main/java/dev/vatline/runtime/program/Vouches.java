@@ -12,16 +12,24 @@ public record Vouches(List<String> words) {
     public static final Vouches NONE = new Vouches(List.of());
 
     /** What can be said. */
-    enum Claim {
+    public enum Claim {
         /** Each parameter of a method means what the one in its place did. */
         PARAMETERS,
         /** A class's existing objects do not need what its constructor newly starts. */
         CONSTRUCTOR,
+        /** Existing objects may start with zero, null or nothing in a new field or table. */
+        EMPTY,
+        /** A record's constructor or migration accepts every saved record, and always makes the same of it. */
+        RECORD,
+        /** No saved failure of an exception needs to be known for what it is. */
+        EXCEPTION,
+        /** A jar can read all that a program's lost versions saved. */
+        HISTORY,
         /** No answer depends on what a static field holds, or on what a library's method sets. */
         CACHE;
 
         /** The option that says it. */
-        String option(String subject) {
+        public String option(String subject) {
             return "--vouch " + word(subject);
         }
 
@@ -36,7 +44,7 @@ public record Vouches(List<String> words) {
         return words.stream().anyMatch(word -> (claim.word(subject) + ".").startsWith(word + "."));
     }
 
-    boolean has(Claim claim, String subject) {
+    public boolean has(Claim claim, String subject) {
         return words.contains(claim.word(subject));
     }
 }

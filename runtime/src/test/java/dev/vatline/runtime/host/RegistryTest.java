@@ -103,9 +103,56 @@ class RegistryTest {
         assertThat(bench.ask(HOST, "inheritProgram", "app", 1, installed, jar).toString())
                 .contains("cannot be loaded");
 
-        assertThat(Bench.acts(release("class App extends Durable<Void> {}", FrontDesk.Intent.UPGRADE), Act.Send.class))
+        assertThat(upgrade("class App extends Durable<Void> {}")).contains("--vouch history:app");
+        assertThat(Bench.acts(vouch("class App extends Durable<Void> {}", "history:app"), Act.Send.class))
                 .as("the mended version is sent to the kernel")
                 .hasSize(1);
+    }
+
+    @Test
+    void anHeirThatIsGivenNoHistoryOfAReleasesProgramNeedsTheDeployersWordOnce() {
+        String source = "class App extends Durable<Void> { %s }";
+        byte[] jar = Jars.compile(source.formatted(""));
+        Installation installed =
+                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+        bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
+        String next = source.formatted("Table<String, Long> rows = table();");
+
+        assertThat(upgrade(next)).contains("--vouch history:app");
+        assertThat(release(heirOf(bench), next, FrontDesk.Intent.UPGRADE)
+                        .outcome()
+                        .toString())
+                .contains("--vouch history:app");
+        assertThat(vouch(next, "history:app").outcome().toString()).doesNotContain("Failure");
+        assertThat(release(heirOf(bench), next, FrontDesk.Intent.UPGRADE)
+                        .outcome()
+                        .toString())
+                .doesNotContain("Failure");
+    }
+
+    @Test
+    void aProgramWithOneVersionHasNoHistoryToLose() {
+        release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
+
+        assertThat(release(heirOf(bench), "class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE)
+                        .outcome()
+                        .toString())
+                .doesNotContain("Failure");
+    }
+
+    @Test
+    void theCodeOfAVersionThatAReleaseCheckedIsReadFromItsJar() {
+        String source = "class App extends Durable<Void> { static class Closed extends RuntimeException {} }";
+        storeAsAReleaseDid(source);
+
+        assertThat(upgrade(source.replace("Closed", "Shut"))).contains("the exception Closed is removed");
+    }
+
+    private Turn vouch(String source, String word) {
+        DeployOptions options = DeployOptions.NONE.vouching(List.of(word));
+        return onceLoaded(
+                bench,
+                bench.call(HOST, "release", "app", Jars.compile(source), FrontDesk.Intent.UPGRADE, null, options));
     }
 
     @Test

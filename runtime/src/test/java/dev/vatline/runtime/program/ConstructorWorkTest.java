@@ -61,6 +61,82 @@ class ConstructorWorkTest {
         assertThat(netting.upgrade(renamed)).isEmpty();
     }
 
+    /** Each row has a constructor's body in two versions. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            net();                                            | net(); after(Duration.ofHours(1)).net();
+            net();                                            | net(); net();
+            net();                                            | for (int i = 0; i < 2; i++) net();
+            if (peer != null) net();                          | net();
+            if (peer != null) net();                          | if (peer == null) net();
+            int n = 1; for (int i = 0; i < n; i++) net();     | int n = 2; for (int i = 0; i < n; i++) net();
+            List.of("EUR").forEach(peer::run);                | List.of("EUR", "USD").forEach(peer::run);
+            repeat(1);                                        | repeat(2);
+            count = 1; for (int i = 0; i < count; i++) net(); | count = 2; for (int i = 0; i < count; i++) net();
+            new B();                                          | new B(); new B();
+            """)
+    void moreOfTheSameWorkIsNewToo(String before, String after) {
+        String members = "int count; void repeat(int n) { if (n > 0) { net(); repeat(n - 1); } }"
+                + " static class B extends Durable<S> implements S { B() { later().net(); } public void net() {} }";
+        Versions netting = new Versions(source("peer = this;" + before, members));
+
+        assertThat(netting.upgrade(source("peer = this;" + after, members)))
+                .singleElement()
+                .asString()
+                .endsWith("--vouch constructor:app.A");
+        assertThat(netting.upgrade(source("peer = this;" + before, members + " long unrelated = 5;")))
+                .isEmpty();
+        assertThat(netting.upgrade(source(
+                        "peer = this;" + after, members + " long unrelated = 5;" + MIGRATION.formatted(1, after))))
+                .as("a copy of the constructor would start the old work twice")
+                .anyMatch(problem -> problem.endsWith("--vouch constructor:app.A"));
+    }
+
+    @Test
+    void soIsAnotherItemInAConstantThatTheWorkIsStartedFor() {
+        String loop = "for (String each : ALL) net();";
+        String all = "static final List<String> ALL = List.of(\"EUR\"%s);";
+        assertThat(new Versions(source(loop, all.formatted(""))).upgrade(source(loop, all.formatted(", \"USD\""))))
+                .hasSize(1);
+    }
+
+    @Test
+    void aMigrationCanStartASecondTimerOrRepeatANewLoop() {
+        String loop = "for (String each : List.of(\"EUR\", \"USD\")) net();";
+        assertThat(new Versions(source(TIMER, "")).upgrade(source(TIMER + TIMER, MIGRATION.formatted(1, TIMER))))
+                .isEmpty();
+        assertThat(app.upgrade(source(loop, MIGRATION.formatted(1, TIMER)))).hasSize(1);
+        assertThat(app.upgrade(source(loop, MIGRATION.formatted(1, loop)))).isEmpty();
+        assertThat(Bench.acts(app.turn(""), Act.Await.class)).hasSize(2);
+    }
+
+    @Test
+    void soIsWorkThatALibraryStarts() {
+        String library =
+                "public interface Lib extends Remote { void greet(); static void start(Lib it) { it.greet(); } } Lib other;";
+        assertThat(app.upgrade(LibraryJars.withLibMovedOut(Jars.classes(source("Lib.start(other);", library))), false))
+                .singleElement()
+                .asString()
+                .contains("now starts the call greet");
+    }
+
+    @Test
+    void aMigrationMustBeSureToStartItAsOftenAndGoOnDoingSo() {
+        String twice = TIMER + TIMER;
+        assertThat(app.upgrade(source(twice, MIGRATION.formatted(1, TIMER)))).hasSize(1);
+        assertThat(app.upgrade(source(twice, MIGRATION.formatted(1, TIMER + "if (peer != null)" + TIMER))))
+                .hasSize(1);
+        assertThat(app.upgrade(source(twice, MIGRATION.formatted(1, twice)))).isEmpty();
+        assertThat(app.upgrade(source(twice, MIGRATION.formatted(1, TIMER)))).hasSize(1);
+    }
+
+    @Test
+    void anotherDelayOrCheckIsNoNewWork() {
+        assertThat(new Versions(source(TIMER, ""))
+                        .upgrade(source("if (peer != null) throw new Refusal(\"no\");" + TIMER.replace("1", "2"), "")))
+                .isEmpty();
+    }
+
     private static String source(String constructor, String members) {
         return """
                 interface I extends Remote { void run(String what); }

@@ -90,8 +90,8 @@ class FirstValuesTest {
             long n; A(int given) { if (given > 0) n = 500; }            | 0
             Optional<Long> n; A(long given) { n = Optional.of(given); } | Optional.empty
             """)
-    void whatAConstructorSetsFromAParameterStartsEmptyForAMigration(String members, String first) {
-        assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
+    void whatAConstructorSetsFromAParameterStartsEmptyIfThatIsMeant(String members, String first) {
+        assertThat(vouch(members + MIGRATION)).isEmpty();
         assertThat(app.run("")).isEqualTo(first);
     }
 
@@ -101,6 +101,16 @@ class FirstValuesTest {
             final String n; A(String given) { n = given; }                         | ''
             long n; A(long given) { n = given; }                                   | early += (int) n;
             final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | early++;
+            long n; A(long given) { n = given; }                 | ''
+            long n; A(long given) { n = given; }                 | if (early > 0) n = 7;
+            long n; A(long given) { n = given; }                 | if (early > 0) return; n = 7;
+            long n; A(long given) { n = given; }                 | try { n = 7 / early; } catch (RuntimeException e) {}
+            long n; A(long given) { n = given; }                 | for (int i = 0; i < early; i++) n = 7;
+            long n; A(long given) { n = given; }                 | List.<Long>of().forEach(x -> n = x);
+            long n; A(long given) { n = given; }                 | new A(1).n = 7;
+            long n = now().getNano();                            | try { n = 7 / early; } catch (RuntimeException e) {}
+            long n = 0; A() { n++; }                             | early++;
+            final Map<Long, Long> n = new HashMap<>(); A() { n.put(1L, 1L); } | early += n.size();
             """)
     void aMigrationThatLeavesItUnsetIsRefusedUnlessThatIsMeant(String members, String body) {
         String next = members + MIGRATION.replace("old) {}", "old) { " + body + " }");
@@ -109,7 +119,8 @@ class FirstValuesTest {
                 .contains("from form 1");
 
         assertThat(app.upgrade(Jars.compile(source("int early; " + next, "", "0")), true))
-                .isEmpty();
+                .hasSize(1);
+        assertThat(vouch(next)).isEmpty();
         assertThat(upgrade(next + " int unrelated;")).isEmpty();
         assertThat(upgrade(next + " int unrelated; @Migration(from = 2) void g(None old) { early++; }"))
                 .isEmpty();
@@ -119,9 +130,9 @@ class FirstValuesTest {
     @CsvSource(delimiter = '|', textBlock = """
             long n; A(long given) { n = given; }                                    | n = 7;                    | 7
             long n; A(long given) { set(given); } void set(long to) { n = to; }     | set(7);                   | 7
-            long n; A(long given) { n = given; }                                    | List.of(7L).forEach(x -> n = x); | 7
+            long n; A(long given) { n = given; }                                    | if (early > 0) n = 1; else n = 7; | 7
             final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | n.add(7L);                | [7]
-            final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | ''                        | []
+            final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | List.of(7L).forEach(n::add); | [7]
             """)
     void oneThatSetsOrFillsItIsEnough(String members, String body, String first) {
         assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n"))
@@ -275,8 +286,9 @@ class FirstValuesTest {
             List<Long> n = new ArrayList<>(); A() { n.add(1L); } | []
             long n = 0; A() { n++; }                             | 0
             """)
-    void aFieldThatStartsEmptyEitherWayNeedsOnlySomeMigration(String members, String first) {
-        assertThat(upgrade(members + MIGRATION, "n")).isEmpty();
+    void aFieldThatStartsEmptyEitherWayStaysSoOnlyIfThatIsMeant(String members, String first) {
+        assertThat(upgrade(members + MIGRATION, "n")).endsWith("--vouch empty:app.A.n");
+        assertThat(vouch(members + MIGRATION)).isEmpty();
         assertThat(app.run("")).isEqualTo(first);
     }
 
@@ -321,6 +333,73 @@ class FirstValuesTest {
                 .startsWith("app.A.book may be new to an object");
         assertThat(upgrade(book + " record Fee(long n) {} Fee fee = new Fee(5); A() { early = (int) fee.n(); }"))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            early++;                                              |
+            early += n.getOrDefault(1L, 0L);                      |
+            if (early > 0) n.put(1L, 5L);                         |
+            Optional.<Long>empty().ifPresent(x -> n.put(x, x));   |
+            n.put(1L, 5L);                                        | 5
+            fill(n);                                              | 5
+            for (long x : List.of(1L)) n.put(x, 5L);              | 5
+            Map.of(1L, 5L).forEach(n::put);                       | 5
+            List.of(1L).forEach(x -> n.update(x, _ -> 5L));       | 5
+            """)
+    void aTableThatTheConstructorFillsNeedsAMigrationThatDoes(String body, String first) {
+        String members =
+                "Table<Long, Long> n = table(); A() { fill(n); } static void fill(Table<Long, Long> t) { t.put(1L, 5L); }";
+        String problems = upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n.get(1L)");
+
+        if (first == null) {
+            assertThat(problems).contains("fill it there on every path").endsWith("--vouch empty:app.A.n");
+        } else {
+            assertThat(problems).isEmpty();
+            assertThat(upgrade(members + MIGRATION)).as("and goes on doing").endsWith("--vouch empty:app.A.n");
+            assertThat(app.run("")).isEqualTo(first);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Optional<Long> n; A() { reset(); } void reset() { n = Optional.of(5L); }",
+                "Optional<Long> n = Optional.empty(); A(int given) { set(given, 5); } void set(int a, long b) { early = a; n = Optional.of(b); }",
+                "Optional<Long> n; A() { D.apply(this); } static class D { static void apply(A a) { a.n = Optional.of(5L); } }"
+            })
+    void anOptionalThatNoParameterSetsNeedsAMigration(String members) {
+        assertThat(List.of(upgrade(members), upgrade(members + MIGRATION)))
+                .allMatch(it -> it.endsWith("--vouch empty:app.A.n"));
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { n = Optional.of(5L); }"), "n"))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("Optional[5]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Optional<Long> n; A(Optional<Long> given) { n = given; }",
+                "Optional<Long> n; A() { this(Optional.empty()); } A(Optional<Long> given) { n = given; }",
+                "Optional<String> n; A() { this(null); } A(String given) { n = Optional.ofNullable(given); }",
+                "Optional<BigDecimal> n = Optional.empty(); A() {} A(long given) { set(given); } void set(long to) { n = Optional.of(new BigDecimal(to)); }"
+            })
+    void anOptionalThatAParameterSetsStartsEmpty(String members) {
+        assertThat(upgrade(members, "n")).isEmpty();
+        assertThat(app.run("")).isEqualTo("Optional.empty");
+    }
+
+    @Test
+    void anAncestorsFieldCannotBeSetUnnoticed() {
+        String child = source("int early; A() { super.n = 5; }", "", "n").replace("Durable<Void>", "B");
+        assertThat(app.upgrade(child + "abstract class B extends Durable<Void> { long n; }"))
+                .singleElement()
+                .asString()
+                .contains("n is new, and the constructor sets");
+    }
+
+    private List<String> vouch(String members) {
+        return app.upgrade(Jars.compile(source("int early; " + members, "", "n")), false, "empty:app.A.n");
     }
 
     private String upgrade(String members) {

@@ -22,11 +22,13 @@ import java.util.Set;
 /** One object of the class {@code A}, run by whichever version of its program was chosen last. */
 final class Versions {
     private final List<LoadedProgram> programs = new ArrayList<>();
-    private final Bench bench = new Bench(this::runTurn);
+    private final Bench bench = new Bench(delivery -> counted(runTurn(delivery)));
     private final long object;
     private Schema saved;
+    private Conduct newest;
     private LoadedProgram current;
     private AdoptedClasses adopter;
+    private int steps;
     private boolean isOfTheFirstRelease;
 
     Versions(String source) {
@@ -37,6 +39,7 @@ final class Versions {
         current = LoadedProgram.load(jar);
         programs.add(current);
         saved = Schema.of(jar, current.durableTypes());
+        newest = Conduct.of(jar, current.durableTypes());
         object = bench.create("app.A");
     }
 
@@ -57,11 +60,13 @@ final class Versions {
     List<String> upgrade(byte[] jar, boolean allowRemovals, String... vouched) {
         LoadedProgram next = LoadedProgram.load(jar);
         Upgrade upgrade = new Upgrade(saved, Schema.of(jar, next.durableTypes()), new Vouches(List.of(vouched)));
-        List<String> problems = upgrade.problems(allowRemovals).stream()
+        Conduct conduct = Conduct.of(jar, next.durableTypes());
+        List<String> problems = ConductCheck.problems(upgrade, newest, conduct, allowRemovals).stream()
                 .map(Upgrade.Problem::text)
                 .toList();
         if (problems.isEmpty()) {
             saved = upgrade.merged();
+            newest = conduct;
             programs.add(next);
             current = next;
         }
@@ -82,6 +87,7 @@ final class Versions {
     void adopt(String source) {
         force(source);
         saved = Schema.of(Jars.compile(source), current.durableTypes());
+        newest = Conduct.of(Jars.compile(source), current.durableTypes());
         adopter = AdoptedClasses.of("app", current.durableTypes());
     }
 
@@ -136,6 +142,18 @@ final class Versions {
             case Outcome.Data(Value value) -> String.valueOf(Values.decode(value, Scalar.ANY, bench.scope()));
             case Outcome.Reference reference -> throw new AssertionError(reference);
         };
+    }
+
+    /** How many steps all turns have saved since this was last asked. */
+    int takeCountOfSteps() {
+        int count = steps;
+        steps = 0;
+        return count;
+    }
+
+    private Turn counted(Turn turn) {
+        steps += Bench.acts(turn, Act.Await.class).size();
+        return turn;
     }
 
     private Turn runTurn(Delivery delivery) {

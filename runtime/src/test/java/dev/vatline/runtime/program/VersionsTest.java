@@ -49,11 +49,14 @@ class VersionsTest {
         Versions app = new Versions(
                 source("record Acct(long cents) {}" + table, "case 'open' -> t.put(1L, new Acct(5));", "0"));
         app.run("open");
-        assertThat(app.upgrade(source(
-                        "record Acct(long cents, long limit) { Acct { if (limit < 1) throw new Refusal(\"no limit\"); } }"
-                                + table,
-                        "case 'pay' -> t.get(1L); case 'hide' -> { try { t.get(1L); } catch (RuntimeException e) {} }",
-                        "0")))
+        assertThat(app.upgrade(
+                        Jars.compile(source(
+                                "record Acct(long cents, long limit) { Acct { if (limit < 1) throw new Refusal(\"no limit\"); } }"
+                                        + table,
+                                "case 'pay' -> t.get(1L); case 'hide' -> { try { t.get(1L); } catch (RuntimeException e) {} }",
+                                "0")),
+                        false,
+                        "record:app.A.t.value.limit"))
                 .isEmpty();
 
         assertThat(List.of(app.run("pay"), app.run("hide")))

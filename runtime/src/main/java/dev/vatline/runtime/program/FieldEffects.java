@@ -1,0 +1,247 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.api.Table;
+import dev.vatline.runtime.bytecode.OwnCode;
+import dev.vatline.runtime.bytecode.StackEffect;
+import dev.vatline.runtime.program.CodeReach.Method;
+import dev.vatline.values.Migrator;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a durable class's migrations and constructors do to the fields of their own object. */
+final class FieldEffects {
+    /** What a value may be. */
+    private enum Kind {
+        THE_OBJECT,
+        /** A field's value, or something inside that. */
+        FIELD,
+        /** A function that fills a field whenever it runs. */
+        FILLER,
+        /** Made from a constructor's parameter. */
+        GIVEN,
+        EMPTY,
+        OTHER
+    }
+
+    private record Source(Kind kind, String field) {}
+
+    private record Call(Method method, List<Set<Source>> arguments) {}
+
+    private record Summary(Set<String> facts, Set<Source> result) {}
+
+    private static final Set<Source> THE_OBJECT = only(Kind.THE_OBJECT, "");
+    private static final Set<Source> GIVEN = only(Kind.GIVEN, "");
+    private static final Set<Source> EMPTY = only(Kind.EMPTY, "");
+    private static final Set<Source> OTHER = only(Kind.OTHER, "");
+    private static final Summary NOTHING = new Summary(Set.of(), OTHER);
+
+    /** A fact is one of these, and a field's name. */
+    private static final String ASSIGNED = "=";
+
+    private static final String FILLED = "+";
+
+    /** The calls that put something into their first operand. One that is missing here only costs a refusal. */
+    private static final Pattern FILLING = Pattern.compile("""
+              java/util/\\w+\\.(add|compute|fill|merge|offer|push|put|set)\\w*
+            | dev/vatline/api/(Table\\.(put|update) | Feed\\.append)
+            """, Pattern.COMMENTS);
+
+    /** Those that return it, or a part of it. */
+    private static final Pattern OPENING =
+            Pattern.compile("java/util/\\w+\\.(compute\\w*|get|orElseThrow|requireNonNull)");
+
+    private final CodeReach code;
+    private final Class<?> type;
+    private final Map<Call, Summary> summaries = new HashMap<>();
+    private final Set<String> setUnasked = new HashSet<>();
+    private int depth;
+
+    private FieldEffects(CodeReach code, Class<?> type) {
+        this.code = code;
+        this.type = type;
+    }
+
+    /** Whether a migration assigns or fills a field on every path. It may fill it once for each of some items. */
+    static Predicate<Field> givenBy(Migrator migration, CodeReach code, Class<?> type) {
+        Set<String> facts = new FieldEffects(code, type).of(Method.of(migration.method()), List.of(THE_OBJECT)).facts;
+        return field -> facts.contains(FILLED + field.getName())
+                || (field.getType() != Table.class && facts.contains(ASSIGNED + field.getName()));
+    }
+
+    /** The fields to which a constructor may assign something that is neither empty nor made from its parameters. */
+    static Set<String> setWithoutParameters(CodeReach code, Class<?> type) {
+        FieldEffects effects = new FieldEffects(code, type);
+        for (Method constructor : code.methodsOf(SourceLines.nameOf(type), ConstantDescs.INIT_NAME::equals)) {
+            int slots = StackEffect.slotsOf(
+                    MethodTypeDesc.ofDescriptor(constructor.descriptor()).parameterList());
+            List<Set<Source>> arguments = new ArrayList<>(Collections.nCopies(slots, GIVEN));
+            arguments.addFirst(THE_OBJECT);
+            var _ = effects.of(constructor, arguments);
+        }
+        return effects.setUnasked;
+    }
+
+    private Summary of(Method method, List<Set<Source>> arguments) {
+        Call call = new Call(method, List.copyOf(arguments));
+        Summary known = depth == Interpreter.MAX_DEPTH ? NOTHING : summaries.putIfAbsent(call, NOTHING);
+        if (known != null) {
+            return known;
+        }
+        depth++;
+        Summary summary = new Run(method).summarize(arguments);
+        depth--;
+        summaries.put(call, summary);
+        return summary;
+    }
+
+    private static Set<Source> only(Kind kind, String field) {
+        return Set.of(new Source(kind, field));
+    }
+
+    private final class Run extends Interpreter<Set<Source>> {
+        private final Method method;
+
+        Run(Method method) {
+            super(code.flowOf(method), OTHER);
+            this.method = method;
+        }
+
+        Summary summarize(List<Set<Source>> arguments) {
+            Map<Integer, Set<String>> granted = Map.of();
+            run(arguments, granted);
+            while (!filledByLoops().equals(granted)) {
+                granted = filledByLoops();
+                run(arguments, granted);
+            }
+            return new Summary(
+                    returns()
+                            .map(index -> frameAt(index).facts())
+                            .reduce(Interpreter::common)
+                            .orElse(Set.of()),
+                    result());
+        }
+
+        /** By the start of each loop: what is filled by the end of every round. */
+        private Map<Integer, Set<String>> filledByLoops() {
+            Map<Integer, Set<String>> filled = new HashMap<>();
+            frames.forEach((index, frame) -> flow.successors(index).stream()
+                    .filter(start -> start <= index)
+                    .forEach(start -> filled.merge(start, fillsIn(frame.facts()), Interpreter::common)));
+            return filled;
+        }
+
+        @Override
+        Set<Source> either(Set<Source> one, Set<Source> other) {
+            return Stream.concat(one.stream(), other.stream()).collect(Collectors.toSet());
+        }
+
+        @Override
+        Set<Source> apply(int index, List<Set<Source>> operands, Set<String> facts) {
+            return switch (flow.at(index)) {
+                case FieldInstruction access
+                when access.opcode() == Opcode.GETFIELD ->
+                    operands.getFirst().equals(THE_OBJECT)
+                            ? only(Kind.FIELD, access.name().stringValue())
+                            : operands.getFirst();
+                case FieldInstruction access
+                when access.opcode() == Opcode.PUTFIELD -> {
+                    assign(access.name().stringValue(), operands.getFirst(), operands.getLast(), facts);
+                    yield OTHER;
+                }
+                case ArrayStoreInstruction _ -> {
+                    facts.addAll(filling(operands.getFirst()));
+                    yield madeOf(operands);
+                }
+                case ArrayLoadInstruction _, TypeCheckInstruction _ -> operands.getFirst();
+                case ConstantInstruction constant when constant.opcode() == Opcode.ACONST_NULL -> EMPTY;
+                case InvokeInstruction call -> {
+                    Summary summary = call(call, operands);
+                    facts.addAll(summary.facts);
+                    yield isConstruction(call) ? madeOf(operands) : summary.result;
+                }
+                case InvokeDynamicInstruction function -> {
+                    Set<Source> fillers = fillsIn(call(function, operands).facts).stream()
+                            .map(fact -> new Source(Kind.FILLER, fact.substring(FILLED.length())))
+                            .collect(Collectors.toSet());
+                    yield fillers.isEmpty() ? madeOf(operands) : fillers;
+                }
+                default -> madeOf(operands);
+            };
+        }
+
+        private void assign(String field, Set<Source> owner, Set<Source> value, Set<String> facts) {
+            if (owner.equals(THE_OBJECT)) {
+                facts.add(ASSIGNED + field);
+            }
+            if (owner.containsAll(THE_OBJECT) && !value.containsAll(GIVEN) && !value.equals(EMPTY)) {
+                setUnasked.add(field);
+            }
+        }
+
+        /** Of a call, or of one run of a function with what it has captured. */
+        private Summary call(Instruction call, List<Set<Source>> operands) {
+            Set<Source> first = operands.isEmpty() ? OTHER : operands.getFirst();
+            return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
+                    .map(target -> of(target, operands))
+                    .reduce((one, other) ->
+                            new Summary(common(one.facts, other.facts), either(one.result, other.result)))
+                    .or(() -> OwnCode.called(call)
+                            .findFirst()
+                            .map(callee -> outside(callee.owner() + "." + callee.name(), first, operands)))
+                    .orElse(NOTHING);
+        }
+
+        private static Summary outside(String callee, Set<Source> first, List<Set<Source>> operands) {
+            if (callee.startsWith("java/") && callee.endsWith(".forEach") && operands.size() == 2) {
+                Set<Source> function = operands.getLast();
+                return function.stream().allMatch(source -> source.kind == Kind.FILLER)
+                        ? new Summary(
+                                function.stream()
+                                        .map(source -> FILLED + source.field)
+                                        .collect(Collectors.toSet()),
+                                OTHER)
+                        : NOTHING;
+            } else if (callee.equals("java/util/Optional.empty")
+                    || (callee.equals("java/util/Optional.ofNullable") && first.equals(EMPTY))) {
+                return new Summary(Set.of(), EMPTY);
+            }
+            return new Summary(
+                    FILLING.matcher(callee).matches() ? filling(first) : Set.of(),
+                    OPENING.matcher(callee).matches() ? first : madeOf(operands));
+        }
+
+        private static Set<String> filling(Set<Source> container) {
+            Source source = container.iterator().next();
+            return container.size() == 1 && source.kind == Kind.FIELD ? Set.of(FILLED + source.field) : Set.of();
+        }
+
+        private static Set<String> fillsIn(Set<String> facts) {
+            return facts.stream().filter(fact -> fact.startsWith(FILLED)).collect(Collectors.toSet());
+        }
+
+        private static Set<Source> madeOf(List<Set<Source>> operands) {
+            return operands.stream().anyMatch(operand -> operand.containsAll(GIVEN)) ? GIVEN : OTHER;
+        }
+    }
+}
