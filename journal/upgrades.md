@@ -54,7 +54,8 @@ old record a new one stands for. The options:
 | Keep them by the record's identity, and park a turn that would drop one | Chosen. |
 
 There is one exception: a row that is read and put again under its key inherits, because the key is the entity's identity, as in an
-SQL `UPDATE`. Without it a rollback could write no row at all.
+SQL `UPDATE`. Without it a rollback could write no row at all. That exception was once too wide, and records left a turn without their components.
+[Provenance](provenance.md) has the present rules.
 
 Loss is found by counting. The unknown components in what the turn overwrites, less those in what it saves, are compared by content, so
 no lineage is tracked and moves between fields and rows need no special case. Only null is dropped freely. Zero looked safe too, but

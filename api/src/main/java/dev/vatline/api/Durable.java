@@ -1,7 +1,6 @@
 package dev.vatline.api;
 
 import dev.vatline.api.spi.CurrentTurn;
-import java.lang.reflect.Proxy;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -160,7 +159,7 @@ public abstract class Durable<S> {
     /** An object is equal to itself and to the references that name it. */
     @Override
     public final boolean equals(@Nullable Object other) {
-        return this == other || (other instanceof Proxy && other.equals(this));
+        return this == other || (other instanceof Remote && !(other instanceof Durable) && other.equals(this));
     }
 
     @Override

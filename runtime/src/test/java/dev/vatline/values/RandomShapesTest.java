@@ -84,7 +84,7 @@ class RandomShapesTest {
             Object value = maker.invoke(null);
             Shape shape = Shapes.of(maker.getGenericReturnType());
             Value saved = Values.encode(value, scope);
-            RoundTrip.require(value, shape);
+            RoundTrip.require(value, shape, scope);
             assertThat(describe(Values.decode(saved, shape, scope)))
                     .as("%s", maker.getGenericReturnType())
                     .isEqualTo(describe(value));

@@ -92,9 +92,9 @@ public final class ConvertedShape implements Shape {
     }
 
     /** Throws unless a value would be read back the same. */
-    void requireRoundTrip(Object value) {
+    void requireRoundTrip(Object value, Scope scope) {
         Object written = save(value);
-        RoundTrip.require(written, saved());
+        RoundTrip.require(written, saved(), scope);
         Object again = restore(written);
         if (!(hasEquals
                 ? again.equals(value) && keeps(written, save(again))

@@ -9,8 +9,21 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The unknown components of the records that one turn has read from saved state. They are saved again with those records. */
+/** The unknown components of the records that one turn has read from saved state. Wherever such a record goes they go too, or the turn has a {@link #loss}. */
 public final class KeptComponents implements UnknownComponents {
+    /** What a record is written for. */
+    public enum Use {
+        /** A field or a row. */
+        SAVED,
+        STEP,
+        RESULT,
+        /** Its receiver would refuse a component that it does not know, and the sender's turn could not then be undone. */
+        CALL
+    }
+
+    /** Null unless another version of the program may know more than this one. */
+    private @Nullable Provenance provenance;
+
     private @Nullable IdentityHashMap<Object, List<Unknown>> byRecord;
 
     /** The records that must be written somewhere before the turn ends, and have not been yet. */
@@ -25,10 +38,49 @@ public final class KeptComponents implements UnknownComponents {
             byRecord = new IdentityHashMap<>();
         }
         byRecord.put(record, components);
+        if (provenance != null) {
+            provenance.partlyKnown(record, components.getFirst());
+        }
         if (isOwing) {
             owed = owed == null ? new IdentityHashMap<>() : owed;
             owed.put(record, components);
         }
+    }
+
+    /** Starts to note where records come from, and where they go. */
+    public void trace() {
+        provenance = new Provenance();
+    }
+
+    /** Hears of each record that is read, from anywhere. */
+    void read(Object record) {
+        if (provenance != null) {
+            provenance.read(record);
+        }
+    }
+
+    /**
+     * Gives the unknown components of a row to the record that replaces it, if that is the row's next state.
+     *
+     * @param copies all that the turn has of the row as it is
+     */
+    public boolean passOn(List<Object> copies, Object next) {
+        Object last = copies.getLast();
+        if (last.getClass() != next.getClass()
+                || !of(next).isEmpty()
+                || (provenance != null && !provenance.succeeds(copies, next))) {
+            return false;
+        }
+        found(next, of(last));
+        return true;
+    }
+
+    /**
+     * How many records have been written that the program made, of a class of which it has read one with unknown components. Such a
+     * record may be the next state of one whose place it takes, so it does not help that the other is saved elsewhere.
+     */
+    public int newcomers() {
+        return provenance == null ? 0 : provenance.newcomers();
     }
 
     /** Reads records that the turn is to hand out whole. */
@@ -41,24 +93,41 @@ public final class KeptComponents implements UnknownComponents {
         }
     }
 
-    /** Whether the turn's results are written with these components. */
-    public boolean isHandingOut() {
-        return owed != null;
+    /** Whether what is written for this use is to be shown to {@link #toWrite}. */
+    boolean concerns(Use use) {
+        return !isEmpty() && (provenance != null || use == Use.SAVED || (use == Use.RESULT && owed != null));
+    }
+
+    /** Why the turn must wait for another version, for what it has written or has failed to. */
+    public Optional<ValueException> loss() {
+        if (isEmpty()) {
+            return Optional.empty();
+        }
+        return withheld()
+                .map(component -> "hand out a feed's entry without " + Values.quote(component.name()))
+                .or(() -> provenance == null ? Optional.empty() : provenance.mistake())
+                .map(what -> new ValueException(
+                        ValueException.Kind.WOULD_LOSE_DATA,
+                        "the turn would " + what + ". Another version saved it, and this one does not know it"));
     }
 
     /** A component of a record that was to be handed out, and has not been written. */
-    public Optional<Unknown> withheld() {
+    private Optional<Unknown> withheld() {
         return owed == null
                 ? Optional.empty()
                 : owed.values().stream().flatMap(List::stream).min(Comparator.comparing(Unknown::name));
     }
 
     /** As {@link #of}, for one who writes them. */
-    List<Unknown> toWrite(Object record) {
+    List<Unknown> toWrite(Object record, Use use) {
         if (owed != null) {
             owed.remove(record);
         }
-        return of(record);
+        List<Unknown> components = of(record);
+        if (provenance != null) {
+            provenance.written(record, !components.isEmpty(), use);
+        }
+        return components;
     }
 
     /** Notes that one has been written with the present state of an object that it shares. */

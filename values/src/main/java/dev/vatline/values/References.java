@@ -55,6 +55,10 @@ public final class References {
         };
     }
 
+    static boolean isReference(Object value) {
+        return value instanceof Remote || value instanceof Resolver;
+    }
+
     /** The handle of a reference, which is given a name if it has none. */
     public static NameHandle exported(Remote reference, Scope scope) {
         NameHandle handle = handleOf(reference);

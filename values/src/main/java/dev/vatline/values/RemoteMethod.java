@@ -117,10 +117,10 @@ public final class RemoteMethod {
     }
 
     /** Throws a {@link ValueException} unless these arguments, once written, would be read back the same. */
-    public void requireRoundTrip(List<?> arguments) {
+    public void requireRoundTrip(List<?> arguments, Scope scope) {
         for (int i = 0; i < arguments.size(); i++) {
             try {
-                RoundTrip.require(arguments.get(i), parameters.get(i));
+                RoundTrip.require(arguments.get(i), parameters.get(i), scope);
             } catch (ValueException error) {
                 throw error.in("argument " + (i + 1) + " of " + label);
             }

@@ -141,6 +141,18 @@ public final class RemoteType {
         return Objects.requireNonNull(byJavaName.get(method.getName()));
     }
 
+    /** Throws unless a reference can be read as this interface. */
+    void requireProxies() {
+        if (proxies == null) {
+            try {
+                var _ = proxy((_, _, _) -> null);
+            } catch (IllegalArgumentException error) {
+                throw ValueException.unsupported(
+                        "a reference could not be read back as " + type.getSimpleName() + ": " + error.getMessage());
+            }
+        }
+    }
+
     public Object proxy(InvocationHandler handler) {
         Constructor<?> constructor = proxies;
         if (constructor == null) {

@@ -4,6 +4,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.api.spi.Ready;
+import dev.vatline.wire.Value;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -73,7 +74,17 @@ public final class RoundTrip {
     private static final ClassValue<Boolean> IS_PLAIN_AND_FROZEN = new PerClass<>(type -> type != Object.class
             && (FROZEN.matcher(type.getName()).matches() || RoundTrip.IS_PLAIN_AND_FROZEN.get(type.getSuperclass())));
 
-    private RoundTrip() {}
+    private final Scope scope;
+
+    /** How many parts have been met that may be read as something which is not equal to them. */
+    private int inexactParts;
+
+    /** Each is given a new name whenever it is written. */
+    private int failedPromises;
+
+    private RoundTrip(Scope scope) {
+        this.scope = scope;
+    }
 
     /** An override that takes narrower types has a bridge, which takes those of the JDK's method. */
     private static boolean overrides(Method method) {
@@ -85,7 +96,11 @@ public final class RoundTrip {
     }
 
     /** Throws a {@link ValueException} if not. Writing comes first, since it refuses a value that contains itself. */
-    public static void require(@Nullable Object value, Shape shape) {
+    public static void require(@Nullable Object value, Shape shape, Scope scope) {
+        new RoundTrip(scope).check(value, shape);
+    }
+
+    private void check(@Nullable Object value, Shape shape) {
         // The usual shapes are told apart here, since a switch on types costs more than their checks.
         if (shape instanceof RecordShape record && value != null) {
             record(as(record.type(), value, shape), record);
@@ -93,10 +108,25 @@ public final class RoundTrip {
                 && !(shape instanceof Shape.Primitive)
                 && !(shape instanceof Scalar scalar && scalar.type() == value.getClass())) {
             requireOther(value, shape);
+            inexactParts += isExact(value, shape) ? 0 : 1;
+            failedPromises += value instanceof Ready.Rejected ? 1 : 0;
+        } else if (value == null && shape instanceof Shape.OptionalOf) {
+            inexactParts++;
         }
     }
 
-    private static void requireOther(Object value, Shape shape) {
+    /** Whether it is sure to be equal to what is read, provided that its parts are. */
+    private static boolean isExact(Object value, Shape shape) {
+        return shape instanceof EnumShape
+                || shape instanceof SealedShape
+                || shape instanceof Shape.OptionalOf
+                || (shape instanceof ItemsShape items && items.type() == List.class)
+                || value instanceof String
+                || value instanceof Long
+                || References.handleOf(value) != null;
+    }
+
+    private void requireOther(Object value, Shape shape) {
         switch (shape) {
             case Scalar scalar when scalar == Scalar.ANY -> plain(value);
             case Scalar scalar -> as(scalar.type(), value, shape);
@@ -104,28 +134,31 @@ public final class RoundTrip {
             case SealedShape sealed -> {
                 as(sealed.type(), value, shape);
                 if (value instanceof Record) {
-                    require(
+                    check(
                             value,
                             Objects.requireNonNull(sealed.cases()
                                     .get(RecordType.of(value.getClass()).tag())));
                 }
             }
             case Shape.OptionalOf(Shape content) ->
-                require(((Optional<?>) as(Optional.class, value, shape)).orElse(null), content);
+                check(((Optional<?>) as(Optional.class, value, shape)).orElse(null), content);
             case ItemsShape items -> items(as(items.type(), value, shape), items.item());
             case MapShape map -> entries((Map<?, ?>) as(map.type(), value, shape), map.key(), map.value());
             case Shape.PromiseOf(Shape content) -> {
                 if (as(Promise.class, value, shape) instanceof Ready.Fulfilled<?> settled) {
-                    require(settled.value(), content);
+                    check(settled.value(), content);
                 }
             }
-            case Shape.RemoteOf _ -> {
+            case Shape.RemoteOf remote -> {
+                if (remote.type() != Remote.class) {
+                    remote.methods().requireProxies();
+                }
                 if (as(Remote.class, value, shape) instanceof Ready.Fulfilled<?> settled
                         && !(settled.value() instanceof Remote)) {
                     throw ValueException.wrongType("expected a reference, but got a value");
                 }
             }
-            case ConvertedShape converted -> converted.requireRoundTrip(as(converted.type(), value, shape));
+            case ConvertedShape converted -> converted.requireRoundTrip(as(converted.type(), value, shape), scope);
             case Shape.ResolverOf _ -> as(Resolver.class, value, shape);
             case Shape.Primitive _, RecordShape _ -> throw new AssertionError(shape);
         }
@@ -141,13 +174,13 @@ public final class RoundTrip {
     }
 
     /** Reading runs the constructor again, on components that may have been changed since it accepted them. */
-    private static void record(Object value, RecordShape shape) {
+    private void record(Object value, RecordShape shape) {
         RecordType type = shape.record();
         List<Shape> shapes = shape.components();
         @Nullable Object[] components = type.components(value);
         for (int i = 0; i < components.length; i++) {
             try {
-                require(components[i], shapes.get(i));
+                check(components[i], shapes.get(i));
             } catch (ValueException error) {
                 throw error.in(shape.describe() + "." + type.names().get(i));
             }
@@ -202,27 +235,54 @@ public final class RoundTrip {
         }
     }
 
-    private static void items(Object value, Shape item) {
+    private void items(Object value, Shape item) {
         requireNoRulesOfItsOwn(value);
         if (value instanceof Queue && !(value instanceof Deque)) {
             throw wouldChange(value, "use an ArrayDeque");
         } else if (value instanceof Set<?> set) {
             requireDistinct(set, set instanceof SortedSet, item);
         }
-        if (value instanceof Collection<?> items) {
-            items.forEach(one -> require(one, item));
+        if (value instanceof Set<?> set) {
+            set.forEach(one -> key(one, item));
+        } else if (value instanceof Collection<?> items) {
+            items.forEach(one -> check(one, item));
         } else if (value instanceof Object[] array) {
             items(Arrays.asList(array), item);
         }
     }
 
-    private static void entries(Map<?, ?> map, Shape key, Shape value) {
+    private void entries(Map<?, ?> map, Shape key, Shape value) {
         requireNoRulesOfItsOwn(map);
         requireDistinct(map.keySet(), map instanceof SortedMap, key);
         map.forEach((itsKey, itsValue) -> {
-            require(itsKey, key);
-            require(itsValue, value);
+            key(itsKey, key);
+            check(itsValue, value);
         });
+    }
+
+    /** What comes back unequal would not be found again. It could then be added twice, and the set could not be read. */
+    private void key(@Nullable Object key, Shape shape) {
+        int inexact = inexactParts;
+        int failed = failedPromises;
+        check(key, shape);
+        if (inexactParts == inexact || failedPromises > failed) {
+            return;
+        }
+        Value written = ValueWriter.write(scope, out -> out.value(key));
+        Object read = readBack(written, shape);
+        // An array, for one, is equal to no copy of it, and its program cannot expect that.
+        if (!(Objects.equals(key, read) && Objects.equals(read, key))
+                && Objects.equals(read, readBack(written, shape))) {
+            throw ValueException.unsupported("an item of a set, or a key of a map, would come back unequal to this "
+                    + shape.describe() + ": use Optional.empty() for null, a List or a Set for another collection,"
+                    + " and a reference for Promise.of(it)");
+        }
+    }
+
+    private @Nullable Object readBack(Value written, Shape shape) {
+        ValueReader in = ValueReader.open(written, scope);
+        in.expectSaved();
+        return in.value(shape);
     }
 
     /** Items that were changed inside a set can have become equal, or have left their order. */
@@ -232,7 +292,8 @@ public final class RoundTrip {
         } else if (isSorted && !item.hasNaturalOrder()) {
             throw wouldChange(set, "declare its items or keys as a type that is Comparable");
         }
-        boolean canChange = !(item instanceof Scalar || item instanceof EnumShape || item instanceof Shape.RemoteOf);
+        boolean canChange = item == Scalar.ANY
+                || !(item instanceof Scalar || item instanceof EnumShape || item instanceof Shape.RemoteOf);
         if (canChange && (isSorted ? new TreeSet<>(new ArrayList<>(set)) : new HashSet<>(set)).size() < set.size()) {
             throw ValueException.unsupported("two items of a set, or two keys of a map, have become equal");
         }
@@ -245,7 +306,7 @@ public final class RoundTrip {
                 && !items.getComparator().equals(Comparator.naturalOrder());
     }
 
-    private static void plain(Object value) {
+    private void plain(Object value) {
         if (value instanceof List<?>) {
             items(value, Scalar.ANY);
         } else if (value instanceof Map<?, ?> map) {

@@ -76,8 +76,10 @@ public interface Scope {
     /** Comes before a timer is saved or sent, and throws to refuse it. */
     default void writing(Timer timer) {}
 
-    /** Comes before a result is written. */
-    default void prepareResult(ValueWriter out) {}
+    /** What the holder has read from its saved data and does not know. Null if it has no such data. */
+    default @Nullable KeptComponents kept() {
+        return null;
+    }
 
     /** Reads a value that has been saved, which its holder must be able to do whatever its size. */
     default <T extends @Nullable Object> T decoding(Value saved, Supplier<T> read) {

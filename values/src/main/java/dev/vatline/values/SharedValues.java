@@ -37,6 +37,12 @@ public final class SharedValues {
         }
     }
 
+    /** What to throw if what was shared has not been read so. */
+    public static ValueException copiedByAConstructor() {
+        return ValueException.unsupported("a collection or an array that is held in two places would come back as two,"
+                + " since a record's constructor copies it: hold the record in both places, or copy it");
+    }
+
     /** Throws if two places have types for which no one object is read. */
     public void requireAllShared(Supplier<String> place) {
         if (mismatch != null) {

@@ -18,6 +18,7 @@ public final class ValueReader {
     private final CborReader in;
     private final long[] references;
     private final @Nullable Scope scope;
+    private final @Nullable KeptComponents kept;
     private int items;
     private @Nullable String fieldName;
     private boolean isSaved;
@@ -28,6 +29,7 @@ public final class ValueReader {
         this.in = in;
         this.references = references;
         this.scope = scope;
+        this.kept = scope == null ? null : scope.kept();
     }
 
     /** What {@code content} reads from a value. Any fault in the bytes is a {@link ValueException}. */
@@ -116,6 +118,9 @@ public final class ValueReader {
                 : shape instanceof RecordShape record ? record.read(this) : shape.read(this);
         if (isSaved && value instanceof Timer timer && scope != null) {
             scope.foundSaved(timer);
+        }
+        if (kept != null && value instanceof Record) {
+            kept.read(value);
         }
         return shared == null || value == null ? value : shared.share(offset, value, shape);
     }

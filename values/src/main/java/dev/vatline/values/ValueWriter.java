@@ -45,6 +45,7 @@ public final class ValueWriter {
     private int depth;
     private int itemCount;
     private @Nullable KeptComponents kept;
+    private KeptComponents.Use use = KeptComponents.Use.SAVED;
     private boolean keepsSharing;
     private boolean isSent;
     private boolean isCall;
@@ -91,8 +92,9 @@ public final class ValueWriter {
     }
 
     /** Has records written with the unknown components that they were read with. */
-    public void restore(KeptComponents components) {
-        kept = components.isEmpty() ? null : components;
+    public void restore(@Nullable KeptComponents components, KeptComponents.Use purpose) {
+        kept = components != null && components.concerns(purpose) ? components : null;
+        use = purpose;
     }
 
     /** Says that the value is a message or a result, which nothing checks against a declared type. */
@@ -239,7 +241,7 @@ public final class ValueWriter {
         int offset = out.size();
         int mutableCount = repeats == null ? 0 : repeats.mutableCount();
         if (value instanceof Record) {
-            record(value, kept == null ? List.of() : kept.toWrite(value));
+            record(value, kept == null ? List.of() : kept.toWrite(value, use));
         } else if (value instanceof byte[] data) {
             out.bytes(Cbor.BYTES, data);
         } else if (value instanceof Collection<?> items) {

@@ -15,7 +15,7 @@ public final class Values {
     public static Value encode(@Nullable Object object, Scope scope) {
         ValueWriter out = ValueWriter.start(scope);
         out.expectSent();
-        scope.prepareResult(out);
+        out.restore(scope.kept(), KeptComponents.Use.RESULT);
         out.value(object);
         return out.finish();
     }
@@ -43,15 +43,24 @@ public final class Values {
 
     /** A message: a list of the method's name and its arguments. */
     public static Value message(String method, List<?> arguments, Scope scope) {
+        return message(method, arguments, scope, KeptComponents.Use.CALL);
+    }
+
+    /** As above, for a call or for a step that is saved. */
+    public static Value message(String method, List<?> arguments, Scope scope, KeptComponents.Use use) {
         ValueWriter out = ValueWriter.start(scope);
         out.expectCall();
+        out.restore(scope.kept(), use);
         writeMessage(method, arguments, out);
         return out.finish();
     }
 
     /** A message for a constructor, whose parameters its sender does not know. */
     public static Value construction(String name, List<?> arguments, Scope scope) {
-        return ValueWriter.write(scope, out -> writeMessage(name, arguments, out));
+        return ValueWriter.write(scope, out -> {
+            out.restore(scope.kept(), KeptComponents.Use.CALL);
+            writeMessage(name, arguments, out);
+        });
     }
 
     private static void writeMessage(String method, List<?> arguments, ValueWriter out) {

@@ -3,16 +3,21 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.spi.Ready;
 import dev.vatline.values.ItemsShape;
 import dev.vatline.values.MapShape;
+import dev.vatline.values.Parts;
 import dev.vatline.values.RecordType;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Shape;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +26,73 @@ final class Contents {
     /** One collection, map or array, and what was directly in it. */
     record Container(Object object, List<?> items) {
         boolean hasChanged() {
-            return !items.equals(itemsOf(object));
+            List<?> now = itemsOf(object);
+            boolean isSame = now.size() == items.size();
+            for (int i = 0; isSame && i < now.size(); i++) {
+                isSame = Parts.areSame(items.get(i), now.get(i));
+            }
+            return !isSame;
+        }
+
+        boolean isEmpty() {
+            return itemsOf(object).isEmpty();
         }
     }
 
-    private Contents() {}
+    static final Contents NONE = new Contents(null, List.of());
+
+    private final @Nullable Object value;
+    private final List<Container> containers;
+
+    private Contents(@Nullable Object value, List<Container> containers) {
+        this.value = value;
+        this.containers = containers;
+    }
+
+    static Contents of(@Nullable Object value) {
+        List<Container> containers = new ArrayList<>();
+        collect(value, containers);
+        return new Contents(value, containers);
+    }
+
+    /** A set by identity. */
+    static Set<Object> objectsOf(Stream<Container> containers) {
+        Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+        containers.forEach(container -> objects.add(container.object()));
+        return objects;
+    }
+
+    @Nullable
+    Object value() {
+        return value;
+    }
+
+    List<Container> containers() {
+        return containers;
+    }
+
+    boolean hasChanged() {
+        return containers.stream().anyMatch(Container::hasChanged);
+    }
+
+    boolean hasAnyOf(Set<Object> objects) {
+        return containers.stream().anyMatch(container -> objects.contains(container.object()));
+    }
+
+    /** Whether another value holds the same as this one now does, wherever this has changed. */
+    boolean areChangesIn(@Nullable Object other) {
+        return agree(value, other, objectsOf(containers.stream().filter(Container::hasChanged)));
+    }
+
+    private static boolean agree(@Nullable Object part, @Nullable Object other, Set<Object> changed) {
+        if (part instanceof Record && other != null && other.getClass() == part.getClass()) {
+            RecordType type = RecordType.of(part.getClass());
+            @Nullable Object[] ours = type.components(part);
+            @Nullable Object[] theirs = type.components(other);
+            return IntStream.range(0, ours.length).allMatch(i -> agree(ours[i], theirs[i], changed));
+        }
+        return !of(part).hasAnyOf(changed) || Parts.areSame(part, other);
+    }
 
     /** Whether what is read as this shape can itself be changed. */
     static boolean isContainer(Shape shape) {
@@ -33,7 +100,7 @@ final class Contents {
     }
 
     /** Adds the containers in a value, at every depth. */
-    static void collect(@Nullable Object value, List<Container> found) {
+    private static void collect(@Nullable Object value, List<Container> found) {
         if (value == null || value instanceof String || value instanceof Number) {
             return;
         }
@@ -52,10 +119,6 @@ final class Contents {
                 collect(component, found);
             }
         }
-    }
-
-    static boolean isEmpty(Object container) {
-        return itemsOf(container).isEmpty();
     }
 
     /** A checksum stands for bytes, which can be many. */

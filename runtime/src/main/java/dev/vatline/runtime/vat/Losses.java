@@ -28,7 +28,15 @@ final class Losses {
         return counts.isEmpty();
     }
 
-    ValueException describe() {
+    /** Parks the turn if any is left. */
+    void requireNone(TurnScope scope) {
+        scope.kept().followed().forEach(this::saved);
+        if (!isEmpty()) {
+            throw scope.unfit(describe());
+        }
+    }
+
+    private ValueException describe() {
         Unknown first = counts.keySet().iterator().next();
         return new ValueException(
                 ValueException.Kind.WOULD_LOSE_DATA,

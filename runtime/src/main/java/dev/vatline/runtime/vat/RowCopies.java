@@ -4,7 +4,6 @@ import dev.vatline.runtime.vat.Contents.Container;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,86 +11,131 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that one turn has got from tables or put in them, and could still change in place to no effect. */
+@SuppressWarnings("ReferenceEquality")
 final class RowCopies {
-    /**
-     * The containers in what was put in one row, and in each copy that was got from it since.
-     *
-     * @param outdated those of the copies that were got before another copy was put
-     */
-    private record Copies(String table, List<Container> put, List<List<Container>> got, List<Container> outdated) {}
+    private static final class Row {
+        final String table;
 
-    /** By table, then by whole key. */
-    private final Map<RowTable<?, ?>, Map<byte[], Copies>> tables = new LinkedHashMap<>();
+        /** What was put last. */
+        Contents put = Contents.NONE;
 
-    void got(RowTable<?, ?> table, byte[] key, Object value) {
-        List<Container> copy = new ArrayList<>();
-        Contents.collect(value, copy);
-        rowsOf(table)
-                .computeIfAbsent(key, _ -> new Copies(table.name(), List.of(), new ArrayList<>(), List.of()))
-                .got()
-                .add(copy);
+        /** The copies that were got since. */
+        List<Contents> got = new ArrayList<>();
+
+        /** The containers of earlier copies, in whose place another was put. */
+        final IdentityHashMap<Object, Container> outdated = new IdentityHashMap<>(0);
+
+        Row(String table) {
+            this.table = table;
+        }
     }
 
-    /** A null value is a removal. Either way, what the row had before no longer matters. */
-    void put(RowTable<?, ?> table, byte[] key, @Nullable Object value) {
-        List<Container> put = new ArrayList<>();
-        Contents.collect(value, put);
-        rowsOf(table)
-                .compute(key, (_, before) -> new Copies(table.name(), put, new ArrayList<>(), outdatedBy(put, before)));
+    /** By table, then by whole key. */
+    private final Map<RowTable<?, ?>, Map<byte[], Row>> tables = new LinkedHashMap<>();
+
+    /** What tables have returned. Few turns ask about it, so it goes into {@link #returned} only then. */
+    private final List<Contents> newlyReturned = new ArrayList<>();
+
+    private @Nullable Set<Object> returned;
+
+    void got(RowTable<?, ?> table, byte[] key, Object value) {
+        Contents copy = Contents.of(value);
+        row(table, key).got.add(copy);
+        newlyReturned.add(copy);
+    }
+
+    /** Notes a value that a table has returned as a row's, though the program made it. */
+    void returned(@Nullable Object value) {
+        newlyReturned.add(Contents.of(value));
+    }
+
+    /**
+     * A null value is a removal.
+     *
+     * @param updated the copy that the value was made from, if that is known
+     */
+    void put(RowTable<?, ?> table, byte[] key, @Nullable Object value, @Nullable Object updated) {
+        Row row = row(table, key);
+        Contents put = Contents.of(value);
+        List<Contents> copies = new ArrayList<>(row.got);
+        if (!copies.isEmpty() && !row.put.containers().isEmpty()) {
+            copies.add(row.put);
+        }
+        requireNoneOutdated(put, row);
+        if (copies.size() > 1 && value != null) {
+            outdate(copies, put, updated, row);
+        }
+        row.put = put;
+        row.got = new ArrayList<>();
     }
 
     /**
      * A payment to oneself gets one row twice, changes both copies and puts both. With a map they would be one object, but
      * here the second would undo the first. So that throws.
      */
-    private static List<Container> outdatedBy(List<Container> put, @Nullable Copies row) {
-        if (row == null || (row.got().size() < 2 && row.outdated().isEmpty())) {
-            return List.of();
+    private void requireNoneOutdated(Contents put, Row row) {
+        if (row.outdated.isEmpty()) {
+            return;
         }
-        Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
-        put.forEach(container -> saved.add(container.object()));
-        if (row.outdated().stream().anyMatch(old -> saved.contains(old.object()) && old.hasChanged())) {
-            throw new ValueException(
-                    ValueException.Kind.UNSAVED_CHANGE,
-                    "two copies of one row of table " + row.table()
-                            + " were changed and put, so the first change would be lost: use update");
+        for (Container container : put.containers()) {
+            Container old = row.outdated.get(container.object());
+            if (old != null && old.hasChanged() && wasReturned(old)) {
+                throw new ValueException(
+                        ValueException.Kind.UNSAVED_CHANGE,
+                        "two copies of one row of table " + row.table
+                                + " were changed and put, so the first change would be lost: use update");
+            }
         }
-        Map<Boolean, List<List<Container>>> byUse = row.got().stream()
-                .collect(Collectors.partitioningBy(
-                        copy -> copy.stream().anyMatch(container -> saved.contains(container.object()))));
-        List<Container> outdated = new ArrayList<>(row.outdated());
-        if (!byUse.getOrDefault(true, List.of()).isEmpty()) {
-            byUse.getOrDefault(false, List.of()).forEach(outdated::addAll);
+    }
+
+    /** Goes on watching each copy, unless what is put was made from it, or has all of its changes. */
+    private static void outdate(List<Contents> copies, Contents put, @Nullable Object updated, Row row) {
+        Set<Object> saved = Contents.objectsOf(put.containers().stream());
+        List<Contents> used = copies.stream()
+                .filter(copy -> updated == null ? copy.hasAnyOf(saved) : copy.value() == updated)
+                .toList();
+        if (used.isEmpty() && copies.stream().noneMatch(Contents::hasChanged)) {
+            // The row has a new value, and the old one is the program's to use up.
+            return;
         }
-        return outdated;
+        List<Contents> sources = used.isEmpty() ? row.got : used;
+        for (Contents copy : copies) {
+            boolean isSource = sources.size() == 1 && sources.getFirst() == copy;
+            if (!isSource && !(copy.hasChanged() && copy.areChangesIn(put.value()))) {
+                copy.containers().stream()
+                        .filter(container -> !saved.contains(container.object()))
+                        .forEach(container -> row.outdated.putIfAbsent(container.object(), container));
+            }
+        }
     }
 
     /**
-     * Throws if a value was changed and its row was not. A collection that was put is the program's own, so it may go on
-     * using it: if it empties it, or saves it again in another row or in a field.
+     * Throws if a value was changed and its row was not. A program may go on using a collection that it has put, if it saves it
+     * again in another row or in a field. It may also empty one, unless a table returned it.
      */
     void requireSaved(Supplier<Stream<@Nullable Object>> fields) {
         Set<Object> saved = null;
-        for (Map<byte[], Copies> rows : tables.values()) {
-            for (Copies row : rows.values()) {
-                for (List<Container> copy : row.got()) {
-                    if (copy.stream().anyMatch(Container::hasChanged)) {
+        for (Map<byte[], Row> rows : tables.values()) {
+            for (Row row : rows.values()) {
+                for (Contents copy : row.got) {
+                    if (copy.hasChanged()) {
                         throw unsaved(row, "get");
                     }
                 }
-                // Once the row is removed, a change to an outdated copy would have been lost with a map too.
-                List<Container> outdated = row.put().isEmpty() ? List.of() : row.outdated();
-                for (List<Container> containers : List.of(row.put(), outdated)) {
+                if (row.put.containers().isEmpty()) {
+                    // Once the row is removed, a change to an outdated copy would have been lost with a map too.
+                    continue;
+                }
+                for (var containers : List.of(row.put.containers(), row.outdated.values())) {
                     for (Container container : containers) {
-                        if (container.hasChanged() && !Contents.isEmpty(container.object())) {
+                        if (container.hasChanged() && (!container.isEmpty() || wasReturned(container))) {
                             saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
                             if (!saved.contains(container.object())) {
-                                throw unsaved(row, outdated.contains(container) ? "get" : "put");
+                                throw unsaved(row, row.outdated.containsKey(container.object()) ? "get" : "put");
                             }
                         }
                     }
@@ -100,25 +144,34 @@ final class RowCopies {
         }
     }
 
+    private boolean wasReturned(Container container) {
+        Set<Object> more = Contents.objectsOf(newlyReturned.stream().flatMap(copy -> copy.containers().stream()));
+        newlyReturned.clear();
+        if (returned == null) {
+            returned = more;
+        } else {
+            returned.addAll(more);
+        }
+        return returned.contains(container.object());
+    }
+
     private Set<Object> savedAsTheyAre(Stream<@Nullable Object> fields) {
-        List<Container> containers = new ArrayList<>();
-        fields.forEach(field -> Contents.collect(field, containers));
-        tables.values().forEach(rows -> rows.values().forEach(row -> containers.addAll(row.put())));
-        Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
-        containers.stream()
-                .filter(container -> !container.hasChanged())
-                .forEach(container -> saved.add(container.object()));
-        return saved;
+        Stream<Contents> rows =
+                tables.values().stream().flatMap(each -> each.values().stream()).map(row -> row.put);
+        return Contents.objectsOf(Stream.concat(fields.map(Contents::of), rows)
+                .flatMap(contents -> contents.containers().stream())
+                .filter(container -> !container.hasChanged()));
     }
 
-    private Map<byte[], Copies> rowsOf(RowTable<?, ?> table) {
-        return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    private Row row(RowTable<?, ?> table, byte[] key) {
+        return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned))
+                .computeIfAbsent(key, _ -> new Row(table.name()));
     }
 
-    private static ValueException unsaved(Copies row, String method) {
+    private static ValueException unsaved(Row row, String method) {
         return new ValueException(
                 ValueException.Kind.UNSAVED_CHANGE,
-                "a value of table " + row.table() + " was changed after its " + method
+                "a value of table " + row.table + " was changed after its " + method
                         + ", which saves nothing: put it, use update, or change a copy");
     }
 }

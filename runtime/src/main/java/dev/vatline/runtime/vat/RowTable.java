@@ -9,6 +9,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.FieldAccess;
+import dev.vatline.values.KeptComponents;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
 import dev.vatline.values.UnknownScan;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A table during one turn: its saved rows, under the changes that the turn has made. */
@@ -63,8 +65,11 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     private boolean isChanged;
 
-    /** The rows that were read as records with unknown components, by whole key. */
-    private @Nullable Map<byte[], Object> partlyKnown;
+    /** The copies of each row that is a record with unknown components, by whole key. */
+    private @Nullable Map<byte[], List<Object>> partlyKnown;
+
+    /** The rows that were given a {@linkplain KeptComponents#newcomers newcomer}, by whole key. */
+    private @Nullable Set<byte[]> withNewcomers;
 
     /** The removed rows whose unknown components live on elsewhere, by whole key. */
     private @Nullable Set<byte[]> handedOut;
@@ -102,11 +107,44 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     @Override
     public void put(K key, V value) {
-        put(key, value, _ -> {});
+        put(key, value, null, _ -> {});
+    }
+
+    @Override
+    public V getOrDefault(K key, V fallback) {
+        V value = get(key);
+        return value == null ? returned(fallback) : value;
+    }
+
+    @Override
+    public @Nullable V update(K key, UnaryOperator<@Nullable V> change) {
+        V old = get(key);
+        V changed = change.apply(old);
+        if (changed == null) {
+            remove(key);
+            return null;
+        }
+        put(key, changed, old, _ -> {});
+        return returned(changed);
+    }
+
+    @Override
+    public V update(K key, V initial, UnaryOperator<V> change) {
+        V old = get(key);
+        V changed = change.apply(old == null ? initial : old);
+        put(key, changed, old, _ -> {});
+        return returned(changed);
+    }
+
+    private V returned(V value) {
+        if (slot().isMutable()) {
+            scope.copies().returned(value);
+        }
+        return value;
     }
 
     void putToHandOut(K key, V value) {
-        put(key, value, row -> {
+        put(key, value, null, row -> {
             if (row.references().length > Limits.FEED_REFERENCES
                     || Arrays.stream(row.references()).filter(Names::isPromise).count() > Limits.FEED_PROMISES) {
                 throw new ValueException(
@@ -117,24 +155,33 @@ public final class RowTable<K, V> implements Table<K, V> {
         });
     }
 
-    private void put(K key, V value, Consumer<Value> check) {
+    private void put(K key, V value, @Nullable V updated, Consumer<Value> check) {
         Objects.requireNonNull(value, "a table's value cannot be null");
         List<Long> inKey = new ArrayList<>();
         byte[] whole = wholeKey(slot(), key, scope, inKey);
+        int newcomers = scope.kept().newcomers();
         Value row = ValueWriter.write(scope, out -> {
             write(whole, value, out);
             inKey.forEach(out::keep);
         });
         check.accept(row);
-        RoundTrip.require(key, slot().keys().shape());
-        RoundTrip.require(value, slot().values());
-        change(whole, Optional.of(row), value);
+        RoundTrip.require(key, slot().keys().shape(), scope);
+        RoundTrip.require(value, slot().values(), scope);
+        if (scope.kept().newcomers() > newcomers) {
+            withNewcomers = withNewcomers == null ? new TreeSet<>(Arrays::compareUnsigned) : withNewcomers;
+            withNewcomers.add(whole);
+        }
+        change(whole, Optional.of(row), value, updated);
         scope.handled(whole.length + row.sizeBytes());
     }
 
     @Override
     public void remove(K key) {
-        change(whole(key), Optional.empty(), null);
+        byte[] whole = whole(key);
+        change(whole, Optional.empty(), null, null);
+        if (partlyKnown != null) {
+            partlyKnown.remove(whole);
+        }
     }
 
     @Override
@@ -290,21 +337,47 @@ public final class RowTable<K, V> implements Table<K, V> {
         }
     }
 
+    /** A row that gets a newcomer must itself keep all that it had. */
+    void requireNoneDisplaced() {
+        if (withNewcomers == null || !scope.isSaved(owner)) {
+            return;
+        }
+        for (byte[] whole : withNewcomers) {
+            Value old = scope.delivery().row(whole);
+            Value row = row(whole);
+            if (old != null && row != null) {
+                Losses losses = new Losses();
+                UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
+                UnknownScan.of(row, slot().values(), losses::saved);
+                losses.requireNone(scope);
+            }
+        }
+    }
+
     void scanSaved(Losses losses) {
         changes.values().forEach(row -> row.ifPresent(value -> UnknownScan.of(value, slot().values(), losses::saved)));
     }
 
     /** A row that is read and then put again keeps the components that this version does not know, as an object keeps its fields. */
+    @SuppressWarnings("ReferenceEquality")
     private void write(byte[] whole, Object value, ValueWriter out) {
-        out.restore(scope.kept());
-        Object replaced = partlyKnown == null ? null : partlyKnown.get(whole);
-        if (replaced != null
-                && replaced.getClass() == value.getClass()
-                && scope.kept().of(value).isEmpty()) {
-            out.record(value, scope.kept().of(replaced));
+        KeptComponents kept = scope.kept();
+        out.restore(kept, KeptComponents.Use.SAVED);
+        List<Object> copies = partlyKnown == null ? null : partlyKnown.remove(whole);
+        if (copies != null && copies.stream().anyMatch(copy -> copy == value)) {
+            copiesOf(whole).addAll(copies);
+            out.record(value, kept.of(value));
+        } else if (copies != null && kept.passOn(copies, value)) {
+            copiesOf(whole).add(value);
+            out.record(value, kept.of(value));
         } else {
             out.value(value);
         }
+    }
+
+    private List<Object> copiesOf(byte[] whole) {
+        partlyKnown = partlyKnown == null ? new TreeMap<>(Arrays::compareUnsigned) : partlyKnown;
+        return partlyKnown.computeIfAbsent(whole, _ -> new ArrayList<>());
     }
 
     private byte[] whole(K key) {
@@ -320,13 +393,13 @@ public final class RowTable<K, V> implements Table<K, V> {
         return row;
     }
 
-    private void change(byte[] whole, Optional<Value> row, @Nullable V value) {
+    private void change(byte[] whole, Optional<Value> row, @Nullable V value, @Nullable V updated) {
         if (!isChanged) {
             scope.changed(this, owner);
             changes = new TreeMap<>(Arrays::compareUnsigned);
         }
         if (slot().isMutable()) {
-            scope.copies().put(this, whole, value);
+            scope.copies().put(this, whole, value, updated);
         }
         changes.put(whole, row);
         isChanged = true;
@@ -351,8 +424,7 @@ public final class RowTable<K, V> implements Table<K, V> {
             throw unreadable(error);
         }
         if (!scope.kept().of(value).isEmpty()) {
-            partlyKnown = partlyKnown == null ? new TreeMap<>(Arrays::compareUnsigned) : partlyKnown;
-            partlyKnown.put(whole, value);
+            copiesOf(whole).add(value);
         }
         if (slot().isMutable()) {
             scope.copies().got(this, whole, value);

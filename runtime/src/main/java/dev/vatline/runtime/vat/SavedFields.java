@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an object's saved fields, and brings those of an earlier version up to date. */
@@ -77,15 +78,15 @@ final class SavedFields {
         }
     }
 
-    /** Finds the unknown components in the fields that the class declares. */
-    static void scan(ValueReader in, ObjectType type, Consumer<Unknown> found) {
+    /** Finds the unknown components in some of the fields that the class declares. */
+    static void scan(ValueReader in, ObjectType type, Predicate<String> fields, Consumer<Unknown> found) {
         Migrator migration = migration(in, type);
         List<String> taken = migration == null
                 ? List.of()
                 : ((RecordShape) migration.earlier()).record().names();
         for (String name; (name = in.nextField()) != null; ) {
             ObjectType.Slot slot = type.slots().get(name);
-            if (slot == null || taken.contains(name)) {
+            if (slot == null || taken.contains(name) || !fields.test(name)) {
                 in.skip();
             } else {
                 new UnknownScan(in, found).item(name, slot.shape());

@@ -1,6 +1,8 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.KeptComponents;
 import dev.vatline.values.LabelSet;
+import dev.vatline.values.Parts;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
@@ -13,9 +15,11 @@ import dev.vatline.values.ValueReader;
 import dev.vatline.values.ValueWriter;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,13 +66,18 @@ public final class SavedState {
         ValueWriter out = ValueWriter.start(scope);
         int version = scope.adopter() == null ? VERSION : ADOPTED_VERSION;
         writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), version, out);
-        out.restore(scope.kept());
+        out.restore(scope.kept(), KeptComponents.Use.SAVED);
         out.keepSharing();
         out.startFields(object.type().form());
+        List<String> withNewcomers = new ArrayList<>(0);
         for (int i = 0; i < shapes.length; i++) {
             try {
+                int newcomers = scope.kept().newcomers();
                 out.field(object.type().slotNames(), i, values[i]);
-                RoundTrip.require(values[i], shapes[i]);
+                RoundTrip.require(values[i], shapes[i], scope);
+                if (scope.kept().newcomers() > newcomers) {
+                    withNewcomers.add(object.type().slotsInOrder()[i].name());
+                }
             } catch (ValueException error) {
                 throw error.in(
                         place(object.type(), object.type().slotsInOrder()[i].name()));
@@ -83,13 +92,37 @@ public final class SavedState {
         out.endList();
         Value state = out.finish();
         if (isShared(state)) {
-            var _ = fieldsIn(state, object.type(), scope);
+            requireSameSharing(values, fieldsIn(state, object.type(), scope), object.type());
+        }
+        for (String field : withNewcomers) {
+            requireNoneDisplaced(field, state, object, scope);
         }
 
         if (written != null) {
             LiveViews.requireNone(object, written, () -> readBack(state, object.type(), scope));
         }
         return state;
+    }
+
+    /** A record's constructor may copy what it is read with. */
+    private static void requireSameSharing(@Nullable Object[] values, List<@Nullable Object> read, ObjectType type) {
+        IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
+        for (int i = 0; i < read.size(); i++) {
+            if (!Parts.shareAlike(values[i], read.get(i), copies)) {
+                throw SharedValues.copiedByAConstructor().in(place(type, type.slotsInOrder()[i].name()));
+            }
+        }
+    }
+
+    /** A field that gets a {@linkplain KeptComponents#newcomers newcomer} must itself keep all that it had. */
+    private static void requireNoneDisplaced(String field, Value state, LiveObject object, TurnScope scope) {
+        Value before = scope.isSaved(object.instance()) ? scope.delivery().state() : null;
+        if (before != null) {
+            Losses losses = new Losses();
+            scan(before, object.type(), field::equals, losses.overwrittenIn(place(object.type(), field)));
+            scan(state, object.type(), field::equals, losses::saved);
+            losses.requireNone(scope);
+        }
     }
 
     /** The collections in the fields, as reading them makes them. */
@@ -177,11 +210,15 @@ public final class SavedState {
 
     /** Finds the unknown components in an object's fields. */
     static void scan(Value state, ObjectType type, Consumer<Unknown> found) {
+        scan(state, type, _ -> true, found);
+    }
+
+    private static void scan(Value state, ObjectType type, Predicate<String> fields, Consumer<Unknown> found) {
         ValueReader.read(state, null, in -> {
             in.startList();
             while (in.nextItem()) {
                 if (in.isFields()) {
-                    SavedFields.scan(in, type, found);
+                    SavedFields.scan(in, type, fields, found);
                     break;
                 }
                 in.skip();

@@ -13,7 +13,6 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
-import dev.vatline.values.ValueWriter;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
@@ -78,6 +77,9 @@ public final class TurnScope implements Scope {
      */
     public TurnScope doubting(Optional<Set<String>> components) {
         doubtful = components;
+        if (components.isPresent()) {
+            kept.trace();
+        }
         return this;
     }
 
@@ -256,13 +258,6 @@ public final class TurnScope implements Scope {
     }
 
     @Override
-    public void prepareResult(ValueWriter out) {
-        if (kept.isHandingOut()) {
-            out.restore(kept);
-        }
-    }
-
-    @Override
     public <T extends @Nullable Object> T decoding(Value saved, Supplier<T> read) {
         T value = code != null && saved.sizeBytes() >= LARGE_VALUE_BYTES && unchargedValues++ < UNCHARGED_VALUES
                 ? code.readSaved(read)
@@ -362,7 +357,8 @@ public final class TurnScope implements Scope {
         return copies;
     }
 
-    KeptComponents kept() {
+    @Override
+    public KeptComponents kept() {
         return kept;
     }
 
@@ -400,13 +396,9 @@ public final class TurnScope implements Scope {
         } else if (setAside != null && delivery.isContinuation()) {
             throw setAside;
         }
-        Optional<Unknown> withheld = kept.withheld();
-        if (withheld.isPresent()) {
-            throw unfit(new ValueException(
-                    ValueException.Kind.WOULD_LOSE_DATA,
-                    "the turn would hand out a feed's entry without "
-                            + Values.quote(withheld.get().name())
-                            + ". Another version saved it, and this one does not know it"));
+        Optional<ValueException> loss = kept.loss();
+        if (loss.isPresent()) {
+            throw unfit(loss.get());
         }
         if (copies != null) {
             copies.requireSaved(() -> objects().flatMap(LiveObject::fields));
@@ -433,6 +425,7 @@ public final class TurnScope implements Scope {
 
     /** What another version saved and this one does not know must be in what the turn saves, somewhere. */
     private void requireNothingLost() {
+        changedTables.forEach(RowTable::requireNoneDisplaced);
         Losses losses = new Losses();
         changedTables.forEach(table -> table.scanOverwritten(losses));
         Map<Long, Value> states = new HashMap<>();
@@ -454,15 +447,12 @@ public final class TurnScope implements Scope {
         if (losses.isEmpty()) {
             return;
         }
-        kept.followed().forEach(losses::saved);
         changedTables.forEach(table -> table.scanSaved(losses));
         objects()
                 .filter(saved -> states.containsKey(saved.name()))
                 .forEach(saved ->
                         SavedState.scan(Objects.requireNonNull(states.get(saved.name())), saved.type(), losses::saved));
-        if (!losses.isEmpty()) {
-            throw unfit(losses.describe());
-        }
+        losses.requireNone(this);
     }
 
     /** Most of a turn's lists stay empty, so each is made at its first item. */

@@ -133,7 +133,11 @@ final class Versions {
     }
 
     String resume(Act.Await step) {
-        return shown(bench.resume(step));
+        return shown(turnOf(step));
+    }
+
+    Turn turnOf(Act.Await step) {
+        return bench.resume(step);
     }
 
     private String shown(Turn turn) {

@@ -69,12 +69,12 @@ class OutdatedCopiesTest {
     @Test
     void aChangeToTheOtherFailsTheTurn() {
         assertThatThrownBy(() -> client.await(book.credit(Use.CHANGE))).hasMessageContaining("UnsavedChange");
+        assertThatThrownBy(() -> client.await(book.credit(Use.EMPTY))).hasMessageContaining("UnsavedChange");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             READ                     | [opened, credit] null
-            EMPTY                    | [opened, credit] null
             CHANGE_AND_PUT_ELSEWHERE | [opened, credit] [opened, fee]
             CHANGE_AND_REMOVE        | null null
             """)

@@ -1,0 +1,13 @@
+# Three kinds of change to a row's copy were confirmed and dropped
+
+**How it showed.** Turns succeeded that replaced an item with one that was equal by its id, changed a second copy of a record whose constructor copies its list, or drained the queue that `update` returned. The rows lacked the changes.
+
+Found by: an independent test of programs (by a model), on real nodes.
+
+**Cause.** The check trusted the program's `equals`, knew which copy was put only by a shared collection, and excused whatever ended empty.
+
+**Fix.** Values are compared part by part. Of several copies, each is watched unless it is the one that was used, or its changes are in what was put. A value that was put counts as a copy. Only a collection that no table returned may be emptied.
+
+**Cost.** A turn that gets a row twice, changes one copy and puts something else that it computed from it now fails, and must use `update`. A turn that updates one row many times holds each state until it ends.
+
+**Tests.** `UnsavedChangesTest`, `OutdatedCopiesTest`.

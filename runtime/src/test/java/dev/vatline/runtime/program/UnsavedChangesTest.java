@@ -1,0 +1,52 @@
+package dev.vatline.runtime.program;
+
+import static dev.vatline.runtime.program.Versions.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A turn fails if it changes a row's copy and does not put it back. */
+class UnsavedChangesTest {
+    private static final String MEMBERS = """
+            record Bill(String id, boolean paid) { public boolean equals(Object o) { return o instanceof Bill b && b.id.equals(id); }
+              public int hashCode() { return id.hashCode(); } }
+            record Acct(long cents, List<Long> holds) { Acct { holds = new ArrayList<>(holds); } }
+            Table<Long, List<Bill>> bills = table(); Table<Long, Acct> t = table(); Table<Long, Deque<Long>> queues = table();
+            A() { bills.put(1L, List.of(new Bill("b", false))); t.put(1L, new Acct(100, List.of(1L)));
+              queues.put(1L, new ArrayDeque<>(List.of(5L))); }""";
+
+    private static String run(String statements) {
+        return new Versions(source(MEMBERS, "case '' -> { %s }".formatted(statements), "t.get(1L).holds()")).run("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bills.get(1L).set(0, new Bill('b', true));",
+                "t.get(1L).holds().add(30L); t.update(1L, a -> new Acct(70, a.holds()));",
+                "t.get(1L).holds().add(30L); t.put(1L, new Acct(70, t.get(1L).holds()));",
+                "t.update(1L, a -> a).holds().add(30L); t.update(1L, a -> a);",
+                "Acct a = t.get(1L), b = t.get(1L); for (Acct c : List.of(a, b)) { c.holds().add(2L); t.put(1L, new Acct(0, c.holds())); }",
+                "queues.update(1L, q -> q).clear();",
+                "queues.update(2L, new ArrayDeque<>(), q -> { q.add(7L); return q; }).clear();",
+                "var q = queues.getOrDefault(2L, new ArrayDeque<>()); q.add(7L); queues.put(2L, q); q.clear();",
+                "var q = queues.get(1L); queues.put(1L, q); q.clear();"
+            })
+    void aChangeThatWouldBeLostFailsTheTurn(String statements) {
+        assertThat(run(statements)).startsWith("failed: UnsavedChange");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            bills.get(1L).set(0, new Bill('b', false));                                                  | [1]
+            t.get(1L); Acct a = t.get(1L); a.holds().add(2L); t.put(1L, new Acct(70, a.holds()));        | [1, 2]
+            t.get(1L); Acct old = t.get(1L); t.put(1L, new Acct(0, List.of())); old.holds().add(2L);     | []
+            for (long n = 2; n < 5; n++) { var l = t.get(1L).holds(); l.add(n); t.put(1L, new Acct(0, l.subList(1, 2))); } | [4]
+            Acct a = t.update(1L, old -> old); a.holds().clear(); t.put(1L, a);                          | []
+            """)
+    void aTurnThatLosesNoneRuns(String statements, String holds) {
+        assertThat(run(statements)).isEqualTo(holds);
+    }
+}
