@@ -1,5 +1,6 @@
 package dev.vatline.runtime;
 
+import dev.vatline.base.Versions;
 import java.util.List;
 
 /** The cluster's kernels, as this node knows them. Any kernel's thread may call it, and it must not block. */
@@ -57,6 +58,16 @@ public interface Topology {
     /** Tells a cluster from the one whose backup it was restored from. */
     default long fingerprint() {
         return 0;
+    }
+
+    /** Whether the cluster was founded from a backup, so that another may have gone on from the same state. */
+    default boolean isRestored() {
+        return false;
+    }
+
+    /** The cluster's version, whose forms every node can read. */
+    default int clusterVersion() {
+        return Versions.OF_RELEASE.newest();
     }
 
     /** How much a vat may have saved, if this node leads it. */

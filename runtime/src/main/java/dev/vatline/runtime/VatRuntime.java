@@ -69,7 +69,7 @@ public final class VatRuntime {
                 cache,
                 Duration.ofMillis(settings.idempotencyMillis()),
                 secrets::nextLong,
-                new ServiceProgram(topology.fingerprint(), posting));
+                new ServiceProgram(topology, settings.caps().valueBytes(), posting));
         Programs logged = crowd.around(TurnLog.around(runaways.around(programs), log));
         return programs.runningWith(culprits.around(GuardedDelivery.around(new OutOfMemoryRetry(logged)))::run);
     }

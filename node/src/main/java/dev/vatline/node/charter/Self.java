@@ -181,6 +181,16 @@ public final class Self implements Topology {
     }
 
     @Override
+    public boolean isRestored() {
+        return charter().restoredKernels() > 0;
+    }
+
+    @Override
+    public int clusterVersion() {
+        return charter().clusterVersion();
+    }
+
+    @Override
     public int shards() {
         return map().directoryKernels();
     }

@@ -43,7 +43,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private static final long SLOWEST_TICK_MILLIS = 15_000;
     private static final int PAGE_ROWS = 1000;
 
-    /** @param cluster that accepted it. If this one was restored from that, the call may have run there since. */
+    /** @param cluster that accepted it, which only release 0.4.0 reads */
     record Call(Resolver<Object> answer, long weight, long cluster) {}
 
     record Next(long number, long sinceMillis) {}
@@ -61,6 +61,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private final Table<Long, Head> ready = table();
     private final Table<Long, Head> running = table();
     private final Table<Long, Head> resting = table();
+
+    /** When each call's last rest began. With zero or no row, it lasts only until its timer. */
+    private final Table<Long, Long> restsBegun = table();
+
+    /** The lane objects that have had a call refused, and may not have heard yet. */
+    private final Table<Long, Boolean> breaking = table();
+
     private final Map<Long, Integer> silentTicks = new TreeMap<>();
     private ServicePolicy policy;
     private long lastNumber;
@@ -69,6 +76,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private int runningCalls;
     private @Nullable Timer nextTick;
     private boolean ticksQuickly;
+    /** The first resting call that the policy has yet to be applied to, or zero. */
+    private long unreviewed;
     /** What idle workers wait for. */
     private @Nullable Deferred<Void> work;
 
@@ -89,6 +98,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     @Override
     public Promise<Void> configure(ServicePolicy next) {
         policy = next;
+        unreviewed = 1;
         tickAfter(TICK_MILLIS);
         wakeWorkers();
         return Promise.done();
@@ -113,16 +123,42 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (isHeld()) {
             return "its node has hold_posts = true, as after a trial restore";
         }
-        return runningCalls == 0 && !first(ready, 1).isEmpty() ? "no worker takes its calls" : oldest.trouble();
+        // A node posts a call again as soon as it is ready.
+        boolean isBetweenPosts = policy.endpoint().isPresent() && oldest.attempts() > 0;
+        return runningCalls == 0 && !first(ready, 1).isEmpty() && !isBetweenPosts ? "no worker takes its calls" : oldest.trouble();
+    }
+
+    @Override
+    public void acceptFrom(AnyMethod source, String lane, Packed message, Resolver<Object> answer) {
+        long name = Objects.requireNonNull(References.handleOf(source)).name();
+        if (breaking.containsKey(name)) {
+            resolve(answer, Unattempted.behindARefusal());
+            return;
+        }
+        if (isFull()) {
+            breaking.put(name, true);
+            renew(source);
+            source.breakOff();
+        }
+        accept(lane, message, answer);
+    }
+
+    @Override
+    public void hasBroken(long source) {
+        breaking.remove(source);
+    }
+
+    private boolean isFull() {
+        return waitingBytes >= policy.backlogBytes();
     }
 
     @Override
     public void accept(String lane, Packed message, Resolver<Object> answer) {
-        if (waitingBytes >= policy.backlogBytes()) {
-            answer.reject(notRun("ServiceFull", "its backlog has reached " + policy.backlogBytes() + " bytes"));
+        if (isFull()) {
+            resolve(answer, Unattempted.full(policy.backlogBytes()));
             return;
         }
-        Call call = new Call(answer, weigh(message), ServiceProgram.cluster());
+        Call call = new Call(answer, weigh(message), ServiceProgram.cluster().fingerprint());
         lastNumber++;
         Long ahead = lastInLane.get(lane);
         if (ahead == null) {
@@ -146,7 +182,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (posts != policy.endpoint().isPresent()) {
             wakeIfWork();
             return Promise.failed(
-                    notRun("NotAllowed", "the service's calls go to " + (posts ? "Java workers" : "an HTTP address")));
+                    new Failure(Failure.Certainty.NOT_RUN, "NotAllowed", "the service's calls go to " + (posts ? "Java workers" : "an HTTP address"), "service " + vatName()));
         }
         List<Job> jobs = handOut(worker, Math.min(room, freePlaces()));
         if (runningCalls > 0) {
@@ -172,16 +208,35 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     @Override
     public void retry(long number) {
         Head head = resting.get(number);
-        if (head != null) {
+        if (head == null) {
+            return;
+        }
+        // The timer may be from before a change of the policy.
+        long dueMillis = restsBegun.getOrDefault(number, 0L) + policy.delayMillisAfter(head.attempts());
+        if (isSpent(head) && !isHeld()) {
+            resting.remove(number);
+            giveUp(number, head);
+        } else if (dueMillis > millis()) {
+            at(Instant.ofEpochMilli(dueMillis)).retry(number);
+        } else {
             resting.remove(number);
             makeReady(number, head);
         }
+    }
+
+    private void reviewRests() {
+        Table.Page<Long, Head> page = resting.read(resting.range(unreviewed, null), PAGE_ROWS);
+        page.rows().forEach(row -> retry(row.key()));
+        unreviewed = page.hasMore() ? page.rows().getLast().key() + 1 : 0;
     }
 
     @Override
     public void tick() {
         if (!isHeld()) {
             countSilence();
+        }
+        if (unreviewed > 0) {
+            reviewRests();
         }
         if (policy.giveUpAfter().isPresent()) {
             List.of(ready, resting).forEach(this::giveUpOverdue);
@@ -193,7 +248,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         ticksQuickly = false;
         if (waitingCalls == 0) {
             silentTicks.clear();
-        } else if (runningCalls > 0 || policy.endpoint().isPresent()) {
+        } else if (runningCalls > 0 || unreviewed > 0 || policy.endpoint().isPresent()) {
             tickAfter(TICK_MILLIS);
         } else {
             long untilOverdue = policy.giveUpAfter()
@@ -214,21 +269,28 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private List<Job> handOut(long worker, int most) {
         List<Job> jobs = new ArrayList<>();
         long weight = 0;
+        long mostWeight = Math.min(WorkerDesk.BATCH_BYTES, ServiceProgram.mostWeight());
         for (Table.Row<Long, Head> row : first(ready, most)) {
-            if (weight >= WorkerDesk.BATCH_BYTES) {
+            if (weight > 0 && weight + Objects.requireNonNull(calls.get(row.key())).weight > mostWeight) {
                 break;
             }
             ready.remove(row.key());
-            if (isOverdue(row.value())) {
+            if (isSpent(row.value())) {
                 giveUp(row.key(), row.value());
                 weight += WorkerDesk.weigh(0, 0);
                 continue;
             }
 
-            running.put(row.key(), row.value().givenTo(worker));
-            runningCalls++;
-            jobs.add(Objects.requireNonNull(messages.get(row.key())));
-            weight += weigh(jobs.getLast().message());
+            Job job = Objects.requireNonNull(messages.get(row.key()));
+            weight += weigh(job.message());
+            if (Lane.fitsABatch(job.message().unpack(ServiceProgram.scope()))) {
+                running.put(row.key(), row.value().givenTo(worker));
+                runningCalls++;
+                jobs.add(job);
+            } else {
+                // A node with a larger heap accepted it.
+                answer(row.key(), row.value(), Unattempted.tooLarge());
+            }
         }
         // A call's promises may have settled to much more since it was accepted.
         ServiceProgram.scope().delivery().noteHandOut();
@@ -279,10 +341,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private void endAttempt(long number, Head failed, long delayMillis) {
         running.remove(number);
         runningCalls--;
-        if (failed.attempts() >= policy.attempts().orElse(Integer.MAX_VALUE) || isOverdue(failed)) {
+        if (isSpent(failed)) {
             giveUp(number, failed);
         } else {
             resting.put(number, failed);
+            restsBegun.put(number, delayMillis == 0 ? 0 : millis());
             at(Instant.ofEpochMilli(millis() + delayMillis)).retry(number);
         }
     }
@@ -306,34 +369,27 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                         .isPresent();
     }
 
+    private boolean isSpent(Head head) {
+        return head.attempts() >= policy.attempts().orElse(Integer.MAX_VALUE) || isOverdue(head);
+    }
+
     private void giveUp(long number, Head head) {
-        answer(
-                number,
-                head,
-                Outcomes.rejection(
-                        notRun(
-                                "ServiceGaveUp",
-                                head.attempts() == 0 ? "no worker took the call in time" : head.trouble()),
-                        ""));
+        answer(number, head, Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
     }
 
     /** The head must have left its table. */
     private void answer(long number, Head head, Outcome outcome) {
-
         Call call = Objects.requireNonNull(calls.get(number));
         calls.remove(number);
         messages.remove(number);
+        if (!head.trouble().isEmpty()) {
+            restsBegun.remove(number);
+        }
         waitingCalls--;
-        boolean mayHaveRun = head.mayHaveRun() || call.cluster != ServiceProgram.cluster();
         waitingBytes -= call.weight;
-        ServiceProgram.scope()
-                .resolve(
-                        Objects.requireNonNull(References.handleOf(call.answer)),
-                        mayHaveRun
-                                        && outcome instanceof Outcome.Failure failure
-                                        && failure.certainty() == Outcome.Certainty.NOT_RUN
-                                ? failure.asUnknown()
-                                : outcome);
+        resolve(
+                call.answer,
+                outcome instanceof Outcome.Failure failure ? Unattempted.asFarAsKnown(failure, head.mayHaveRun()) : outcome);
         Next next = nexts.get(number);
         if (next == null) {
             lastInLane.remove(head.lane());
@@ -407,7 +463,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 .orElseGet(() -> Outcomes.of(report.object(), scope));
     }
 
-    private static Failure notRun(String type, String why) {
-        return new Failure(Failure.Certainty.NOT_RUN, type, why, "service " + vatName());
+    private static void resolve(Resolver<Object> answer, Outcome outcome) {
+        ServiceProgram.scope().resolve(Objects.requireNonNull(References.handleOf(answer)), outcome);
     }
 }

@@ -1,8 +1,10 @@
 package dev.vatline.runtime.service;
 
+import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
+import dev.vatline.values.Values;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
@@ -12,10 +14,13 @@ import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 
-/** What a service's callers hold. It takes any call, and puts it in the queue of its lane. */
+/** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
 final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.Forwarder {
     private final Service service;
     private final String lane;
+
+    /** Has one row once it is broken, since a forwarder's fields are never saved again. */
+    private final Table<String, Boolean> broken = table();
 
     Lane(Service service, String lane) {
         this.service = service;
@@ -24,18 +29,35 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
 
     @Override
     public Outcome forward(Value message, TurnScope scope) {
-        if (message.references().length > WorkerDesk.MOST_REFERENCES
-                || bytesOf(message, scope) > WorkerDesk.MOST_BYTES) {
-            throw new Failure(
-                    Failure.Certainty.NOT_RUN,
-                    "TooLarge",
-                    "a call to a service can have 4 MiB and 1000 references",
-                    scope.origin());
+        if (Values.methodOf(message).equals(BREAK)) {
+            breakOff();
+            return Outcome.Data.NOTHING;
+        } else if (broken.containsKey("")) {
+            return Unattempted.behindARefusal();
+        } else if (message.references().length > WorkerDesk.MOST_REFERENCES
+                || bytesOf(message, scope) > WorkerDesk.MOST_BYTES
+                || !fitsABatch(message)) {
+            return Unattempted.tooLarge();
         }
         Deferred<Object> answer = newPromise();
         renew(service);
-        service.accept(lane, Packed.of(message, scope), answer.resolver());
+        if (ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
+            service.acceptFrom(this, lane, Packed.of(message, scope), answer.resolver());
+        } else {
+            service.accept(lane, Packed.of(message, scope), answer.resolver());
+        }
         return Outcomes.of(answer.promise(), scope);
+    }
+
+    @Override
+    public void breakOff() {
+        broken.put("", true);
+        renew(service);
+        service.hasBroken(ServiceProgram.scope().delivery().object());
+    }
+
+    static boolean fitsABatch(Value message) {
+        return WorkerDesk.weigh(message.sizeBytes(), message.references().length) <= ServiceProgram.mostWeight();
     }
 
     /** With the values of its settled promises, as far as the limit. */

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.service;
 
+import dev.vatline.api.SavedAs;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -12,7 +13,14 @@ import java.util.List;
 /** The first object of a service's vat. Only hosts and the vat's other objects ever hold it. */
 public interface Service extends Remote {
     /** What a {@link Lane} is exported as. */
-    interface AnyMethod extends Remote {}
+    interface AnyMethod extends Remote {
+        /** No Java method has this name, so no call for a worker is taken for it. */
+        String BREAK = "service.break";
+
+        /** From the queue, which has refused one of its calls. */
+        @SavedAs(BREAK)
+        void breakOff();
+    }
 
     Remote lane(String lane);
 
@@ -22,8 +30,14 @@ public interface Service extends Remote {
 
     Promise<ServiceInfo> describe();
 
-    /** From a {@link Lane}. */
+    /** From a {@link Lane}, while the cluster is at version 4. */
     void accept(String lane, Packed message, Resolver<Object> answer);
+
+    /** From a {@link Lane}, which a refusal breaks. */
+    void acceptFrom(AnyMethod source, String lane, Packed message, Resolver<Object> answer);
+
+    /** From a {@link Lane} that has broken, behind the last call that it passed on. */
+    void hasBroken(long source);
 
     /** From a {@link Desk}. */
     Promise<WorkerDesk.Batch> exchange(long worker, List<WorkerDesk.Report> reports, int room, boolean posts);

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.service;
 
+import dev.vatline.runtime.Topology;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -57,6 +58,9 @@ public final class ServiceProgram {
     /** A service that has not ticked for this long has been away, and finished its calls there. */
     private static final long FRESH_MILLIS = 30_000;
 
+    /** For the rest of a batch, which is mostly its policy's address. */
+    private static final int AROUND_JOBS_BYTES = 8 << 10;
+
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
     private static final Map<String, Class<?>> CLASSES = Stream.of(CallQueue.class, Lane.class, Desk.class)
             .collect(Collectors.toMap(Class::getSimpleName, type -> type));
@@ -85,12 +89,14 @@ public final class ServiceProgram {
         }
     }
 
-    private final long cluster;
+    private final Topology topology;
+    private final int valueBytes;
     private final Posting posting;
     private final Map<String, Heard> busy = new TreeMap<>();
 
-    public ServiceProgram(long cluster, Posting posting) {
-        this.cluster = cluster;
+    public ServiceProgram(Topology topology, int valueBytes, Posting posting) {
+        this.topology = topology;
+        this.valueBytes = valueBytes;
         this.posting = posting;
     }
 
@@ -137,8 +143,13 @@ public final class ServiceProgram {
         return RUNNING.get().scope;
     }
 
-    static long cluster() {
-        return RUNNING.get().program.cluster;
+    static Topology cluster() {
+        return RUNNING.get().program.topology;
+    }
+
+    /** What the calls of one batch can weigh, so that it is still a value that this node can send. */
+    static int mostWeight() {
+        return RUNNING.get().program.valueBytes - AROUND_JOBS_BYTES;
     }
 
     static boolean holdsPosts() {

@@ -376,6 +376,53 @@ class ServicesTest {
         assertThat(attempts).hasSize(3);
     }
 
+    @Test
+    void aFullBacklogBreaksTheReferenceSoThatNoLaterCallRunsInThePlaceOfTheRefusedOne() {
+        world.createService(NAME, POLICY.withBacklogBytes(1000));
+        Client process = world.client("east");
+        serve(process, Promise::of);
+        Screening bystander = client.await(lane("a"));
+        Screening flooded = client.await(lane("a"));
+        List<Promise<String>> results = new ArrayList<>();
+        for (int number = 0; number < 200; number++) {
+            results.add(flooded.check("" + number));
+            world.run(Duration.ofNanos(200_000));
+        }
+        world.settle();
+
+        int ran = attempts.size();
+        assertThat(results.subList(0, ran)).isNotEmpty().allMatch(Promise::succeeded);
+        assertThat(results.subList(ran, 200)).map(this::failureOf).containsOnly("NOT_RUN ServiceFull");
+        assertThat(failureOf(flooded.check("late"))).isEqualTo("NOT_RUN ServiceFull");
+        assertThat(client.await(bystander.check("b"))).isEqualTo("b");
+        assertThat(client.await(lane("a").check("c"))).isEqualTo("c");
+    }
+
+    @Test
+    void aChangeOfThePolicyReachesCallsThatRest() {
+        Duration hour = Duration.ofHours(1);
+        world.createService(NAME, POLICY.withDelays(hour, hour));
+        serve(world.client("east"), _ -> {
+            throw new IllegalStateException("down");
+        });
+        Promise<String> result = lane("a").check("a");
+        world.run(SECOND);
+        configure(POLICY.withDelays(SECOND.multipliedBy(10), SECOND.multipliedBy(10)));
+        world.run(SECOND.multipliedBy(11));
+        assertThat(attempts).hasSize(2);
+
+        configure(POLICY.withDelays(hour, hour));
+        world.run(SECOND.multipliedBy(30));
+        configure(POLICY.withDelays(hour, hour).withAttempts(2));
+        assertThat(world.runUntil(result::isSettled, SECOND)).isTrue();
+        assertThat(failureOf(result)).isEqualTo("UNKNOWN ServiceGaveUp");
+        assertThat(attempts).hasSize(2);
+    }
+
+    private void configure(ServicePolicy policy) {
+        client.await(client.frontDesk().configureService(NAME, policy));
+    }
+
     private Client clientWith(String name, String pattern) {
         return clientWith(new Grant(name, false, List.of(pattern)));
     }
