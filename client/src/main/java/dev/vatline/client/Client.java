@@ -239,7 +239,7 @@ public final class Client implements Directory, AutoCloseable {
             throw new IllegalArgumentException("a worker must take at least one call at once");
         }
         var attempts = new MethodAttempts(session, threads, Offers.target(type, object));
-        return Worker.start(session, loop, service, atOnce, false, attempts);
+        return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts);
     }
 
     /** In an exported or a worker's method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */

@@ -80,6 +80,13 @@ final class Held implements NameHandle {
     /** For a promise that follows a completion stage: a number that all promises of that stage share. */
     long stageIdentity = Names.NONE;
 
+    /** For such a promise: what its stage failed with. Set before the outcome. */
+    volatile @Nullable Throwable stageError;
+
+    /** For a worker's batch: takes the references of its outcome as they arrive. */
+    @Nullable
+    Loan arrivals;
+
     /** Whether it is a promise of room to send. */
     boolean isRoom;
 
@@ -118,6 +125,9 @@ final class Held implements NameHandle {
     private final long name;
     private final boolean collectable;
     private int queuedCalls;
+    private int loans;
+    private int loansAsArgument;
+    private int releasesPutOff;
     private volatile @Nullable Outcome outcome;
     private @Nullable CompletableFuture<Void> settled;
     private int waiters;
@@ -146,11 +156,35 @@ final class Held implements NameHandle {
         return shownName == Names.NONE ? "(not sent yet)" : Names.show(shownName);
     }
 
-    /** Returns false if it was released before, or if a call that has yet to start brings it to the program again. */
+    /** Returns false if it was released before, if it is on {@link Loan}, or if a call that has yet to start brings it to the program again. */
     synchronized boolean markReleased() {
+        if (loans > 0) {
+            releasesPutOff++;
+            return false;
+        }
         boolean isNew = !released && queuedCalls == 0;
         released |= isNew;
         return isNew;
+    }
+
+    /** Returns false if it has been released. */
+    synchronized boolean lend(boolean isArgument) {
+        if (!released) {
+            loans++;
+            loansAsArgument += isArgument ? 1 : 0;
+        }
+        return !released;
+    }
+
+    /** Returns whether it is now released. It is not if one of the calls that brought it has kept it. */
+    synchronized boolean endLoan() {
+        if (--loans > 0) {
+            return false;
+        }
+        boolean isDue = releasesPutOff >= Math.max(1, loansAsArgument);
+        releasesPutOff = 0;
+        loansAsArgument = 0;
+        return isDue && markReleased();
     }
 
     void callOffHeldRelease() {

@@ -85,8 +85,10 @@ final class Inbox {
         Event event = first.removeFirst();
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
-            List<Held> inside = acquire(told.outcome().references(), Inbox::isUsable);
-            settleFollowing(surplus, Inbox::isUsable);
+            Held promise = holdings.find(told.promise());
+            Predicate<Held> take = promise == null || promise.arrivals == null ? Inbox::isUsable : promise.arrivals::take;
+            List<Held> inside = acquire(told.outcome().references(), take);
+            settleFollowing(surplus, take);
             settle(told, inside, surplus);
         } else if (event instanceof Event.Deliver deliver) {
             List<Held> brought = new ArrayList<>(0);

@@ -339,7 +339,13 @@ final class Incarnation implements Line.Owner {
     /** Numbers what the program has submitted, and sends it. */
     private void pump() {
         ticker.wake();
-        scope.intake.take().forEach(holdback::offer);
+        for (Work work : scope.intake.take()) {
+            if (work instanceof Draft draft && draft.overtakes()) {
+                unbound.addFirst(draft);
+            } else {
+                holdback.offer(work);
+            }
+        }
         while (!unbound.isEmpty() && bind(unbound.element())) {
             unbound.remove();
         }
@@ -354,7 +360,7 @@ final class Incarnation implements Line.Owner {
         switch (work) {
             case Draft draft -> {
                 // What is past the window waits here, where that costs the cluster nothing.
-                boolean hasRoom = outbox.unsavedBytes() < allowedBytes || !draft.hasCall();
+                boolean hasRoom = outbox.unsavedBytes() < allowedBytes || !draft.hasCall() || draft.overtakes();
                 return ready.isDone() && hasRoom && binder.bind(draft);
             }
             case Work.Release(Held held) -> scope.holdings.release(held);

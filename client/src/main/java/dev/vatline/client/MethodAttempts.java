@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
 import dev.vatline.base.Names;
@@ -21,8 +22,9 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
     private static final Logger LOG = LoggerFactory.getLogger(MethodAttempts.class);
 
     @Override
-    public Runnable start(WorkerDesk.Job job, ServicePolicy policy, Worker.Ending done) {
-        return threads.start(() -> {
+    public Worker.Attempt start(WorkerDesk.Job job, ServicePolicy policy, Worker.Ending done) {
+        var returned = new CompletableFuture<Void>();
+        Runnable interrupt = threads.start(() -> {
             Caller caller = session.scope.caller();
             UUID outer = caller.call;
             caller.call = job.id();
@@ -30,8 +32,13 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
                 run(job, caller, done);
             } finally {
                 caller.call = outer;
+                returned.complete(null);
             }
         });
+        return () -> {
+            interrupt.run();
+            return returned;
+        };
     }
 
     private void run(WorkerDesk.Job job, Caller caller, Worker.Ending done) {
@@ -48,26 +55,33 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
             Outcome outcome = Outcomes.of(call.method().invoke(target.object(), call.arguments()), scope);
             List<Held> mentions = caller.takeMentions(outcome.references());
             if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-                reportOnceSettled(mentions.getFirst(), done);
+                reportOnceSettled(mentions.getFirst(), origin, done);
             } else {
                 done.report(outcome, mentions, true);
             }
-        } catch (Refusal | Failure | ValueException answer) {
-            done.report(Outcomes.threw(answer, origin), List.of(), true);
         } catch (Throwable error) {
-            LOG.warn("An attempt at {} failed", call.method().label(), error);
-            done.report(Outcomes.threw(error, origin), List.of(), false);
+            done.report(Outcomes.threw(error, origin), List.of(), isAnswer(error, origin));
         }
     }
 
-    private void reportOnceSettled(Held promise, Worker.Ending done) {
+    private void reportOnceSettled(Held promise, String origin, Worker.Ending done) {
         var _ = promise.whenSettled()
                 .thenRun(() -> session.onLoop(() -> {
                     Outcome outcome = Objects.requireNonNull(session.scope.outcome(promise));
+                    Throwable error = promise.stageError;
                     done.report(
                             outcome instanceof Outcome.Failure failure ? failure.asRan() : outcome,
                             promise.inside,
-                            true);
+                            error == null || isAnswer(error, origin));
                 }));
+    }
+
+    /** Any other exception is logged, and brings another attempt. */
+    private static boolean isAnswer(Throwable error, String origin) {
+        if (error instanceof Refusal || error instanceof Failure || error instanceof ValueException) {
+            return true;
+        }
+        LOG.warn("An attempt failed in the {}", origin, error);
+        return false;
     }
 }

@@ -90,6 +90,7 @@ final class Offers {
             decided.complete(null);
         };
         var _ = stage.whenComplete((value, error) -> {
+            promise.stageError = error == null ? null : cause(error);
             decide(deferred.resolver(), value, error);
             Draft block = scope.caller().block;
             if (block == null) {

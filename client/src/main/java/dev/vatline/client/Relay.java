@@ -44,9 +44,8 @@ public final class Relay {
          * Starts an attempt, and never blocks.
          *
          * @param done takes the outcome on any thread, and whether that is final
-         * @return what cancels the attempt
          */
-        Runnable post(ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done);
+        Worker.Attempt post(ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done);
     }
 
     private final Loop loop;
@@ -104,15 +103,16 @@ public final class Relay {
     }
 
     /** Serves a service that has an endpoint. */
-    public Worker serve(String service, Poster poster) {
-        return Worker.start(session, loop, service, ServicePolicy.MOST_CONCURRENCY, true, (job, policy, done) -> {
+    public Worker serve(String service, Poster poster, CallMemory memory) {
+        var role = new Worker.Role(ServicePolicy.MOST_CONCURRENCY, memory, true);
+        return Worker.start(session, loop, service, role, (job, policy, done) -> {
             if (!job.message().references().isEmpty()) {
                 done.report(
                         ClientFailures.notRun(
                                 "UnsupportedType", "a call that is posted can have no reference or promise"),
                         List.of(),
                         true);
-                return () -> {};
+                return () -> CompletableFuture.completedFuture(null);
             }
             return poster.post(
                     policy.endpoint().orElseThrow(),

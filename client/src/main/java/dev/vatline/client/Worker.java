@@ -1,5 +1,9 @@
 package dev.vatline.client;
 
+import dev.vatline.api.Failure;
+import dev.vatline.values.service.WorkerDesk.Batch;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.vatline.api.Promise;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
@@ -31,12 +35,25 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
     static final int USUAL_ROOM = 16;
     static final String ORIGIN = "worker";
-    private static final long MOST_TAKEN_BYTES = 16 << 20;
     private static final long HEARTBEAT_NANOS = 250_000_000;
 
-    /** Starts an attempt without blocking, and returns what cancels it. */
+    /** One attempt at a call. Its methods are called on the loop. */
+    public interface Attempt {
+        /** The result completes once it no longer runs. */
+        CompletableFuture<Void> cancel();
+
+        /** How long it has waited for its own process, which does not count toward its timeout. */
+        default long excusedNanos() {
+            return 0;
+        }
+
+        /** The service has its report, or never will. */
+        default void forget() {}
+    }
+
+    /** Starts an attempt without blocking. */
     interface Attempts {
-        Runnable start(Job job, ServicePolicy policy, Ending done);
+        Attempt start(Job job, ServicePolicy policy, Ending done);
     }
 
     /** Hears, on any thread, how an attempt has ended. {@code references} are those of the outcome. */
@@ -44,43 +61,60 @@ public final class Worker {
         void report(Outcome outcome, List<Held> references, boolean isFinal);
     }
 
-    private record Unsent(Report report, long weight) {}
+    /** How much a worker takes, and whether it is a node's. */
+    record Role(int atOnce, CallMemory memory, boolean posts) {
+        static Role ofProgram(int atOnce) {
+            return new Role(atOnce, new CallMemory(32 << 20, 1, 1), false);
+        }
+    }
+
+    private record Taken(Attempt attempt, int callBytes, Loan arguments) {}
 
     private final Incarnation session;
     private final Loop loop;
-    private final int atOnce;
-    private final boolean posts;
+    private final Role role;
+    private final CallMemory.Share memory;
     private final Attempts attempts;
     private final Caller caller = new Caller();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    /** The sizes of the jobs that are running, or whose reports have not been sent. */
-    private final Map<Long, Integer> taken = new HashMap<>();
+    /** The jobs that are running, or whose reports the service does not have yet. */
+    private final Map<Long, Taken> taken = new HashMap<>();
 
-    private long takenBytes;
-    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
+    private final ArrayDeque<AttemptReport> unsent = new ArrayDeque<>();
+
+    /** How many of the first of those go alone, since they were too large together. */
+    private int suspects;
+
+    /** The attempts that have timed out, and still run. */
+    private int overrunning;
+
     private @Nullable WorkerDesk desk;
     private Loop.Timer heartbeat = () -> {};
     private boolean isExchanging;
+    private boolean isBeating;
+    private boolean hasReservedBatch;
     private boolean awaitsWork;
     private boolean isStopping;
 
-    private Worker(Incarnation session, Loop loop, int atOnce, boolean posts, Attempts attempts) {
+    private Worker(Incarnation session, Loop loop, Role role, Attempts attempts) {
         this.session = session;
         this.loop = loop;
-        this.atOnce = atOnce;
-        this.posts = posts;
+        this.role = role;
         this.attempts = attempts;
+        memory = role.memory.new Share();
         caller.isLoop = true;
     }
 
-    static Worker start(Incarnation session, Loop loop, String service, int atOnce, boolean posts, Attempts attempts) {
-        Worker worker = new Worker(session, loop, atOnce, posts, attempts);
+    static Worker start(Incarnation session, Loop loop, String service, Role role, Attempts attempts) {
+        Worker worker = new Worker(session, loop, role, attempts);
         var _ = session.ended.thenAccept(worker::fail);
         session.onLoop(() -> worker.ask(
                 () -> Promise.of(session.scope.directory().frontDesk().joinService(service)), joined -> {
-                    worker.desk = joined;
+                    worker.desk = joined.get();
+                    worker.caller.isWorker = true;
                     worker.exchangeIfDue();
+                    worker.beatLater();
                 }));
         return worker;
     }
@@ -102,12 +136,13 @@ public final class Worker {
         return ended();
     }
 
-    private int room() {
-        return isStopping || takenBytes >= MOST_TAKEN_BYTES ? 0 : atOnce - taken.size();
+    private int room(int reported) {
+        int places = role.atOnce - (taken.size() - reported) - overrunning;
+        return isStopping ? 0 : Math.clamp(memory.room(), 0, Math.max(0, places));
     }
 
     private void exchangeIfDue() {
-        if (!unsent.isEmpty() || (!awaitsWork && room() > 0)) {
+        if (!unsent.isEmpty() || (!awaitsWork && room(0) > 0)) {
             exchangeSoon();
         } else if (isStopping && taken.isEmpty() && !isExchanging) {
             ended.complete(null);
@@ -116,41 +151,117 @@ public final class Worker {
 
     /** The reports that are already queued on the loop go along. */
     private void exchangeSoon() {
-        WorkerDesk joined = desk;
-        if (joined != null && !isExchanging && !ended.isDone()) {
+        if (desk != null && !isExchanging && !ended.isDone()) {
             isExchanging = true;
-            heartbeat.cancel();
-            session.onLoop(() -> exchange(joined));
+            session.onLoop(this::exchange);
         }
     }
 
-    private void exchange(WorkerDesk joined) {
-        List<Report> reports = new ArrayList<>();
-        for (long weight = 0; weight < WorkerDesk.BATCH_BYTES && !unsent.isEmpty(); weight += unsent.remove().weight) {
-            reports.add(unsent.element().report);
-            takenBytes -= Objects.requireNonNull(taken.remove(reports.getLast().number()));
+    private void exchange() {
+        if (ended.isDone()) {
+            return;
         }
-        int room = room();
-        ask(() -> joined.exchange(reports, room, posts), batch -> {
+        List<AttemptReport> sent = takeUnsent();
+        boolean isSuspect = suspects > 0;
+        suspects -= isSuspect ? 1 : 0;
+        int room = isSuspect ? 0 : room(sent.size());
+        reserveBatch(room > 0);
+        beatLater();
+        List<Report> reports = sent.stream().map(AttemptReport::report).toList();
+        ask(() -> Objects.requireNonNull(desk).exchange(reports, room, role.posts), answer -> {
             isExchanging = false;
-            // A service that took this worker for dead may give it a job that it still has.
-            batch.jobs().stream()
-                    .filter(job -> !taken.containsKey(job.number()))
-                    .forEach(job -> attempt(job, batch.policy()));
-            batch.work().map(this::held).ifPresent(this::awaitWork);
-            if (posts) {
-                // A node's client has no collector.
-                session.scope.holdings.giveBack(batch.jobs().stream()
-                        .flatMap(job -> job.message().references().stream())
-                        .map(this::held)
-                        .distinct()
-                        .toList());
-            }
-            if (!taken.isEmpty()) {
-                heartbeat = loop.schedule(HEARTBEAT_NANOS, this::exchangeSoon);
+            reserveBatch(false);
+            Failure failure = answer.failure().orElse(null);
+            if (failure != null && failure.type().equals("TooLarge") && !sent.isEmpty()) {
+                sendAlone(sent, isSuspect, failure);
+            } else {
+                Batch batch = answer.get();
+                sent.forEach(this::forget);
+                take(batch);
             }
             exchangeIfDue();
+            beatLater();
         });
+    }
+
+    private List<AttemptReport> takeUnsent() {
+        List<AttemptReport> reports = new ArrayList<>();
+        long left = suspects > 0 ? 0 : WorkerDesk.BATCH_BYTES;
+        while (!unsent.isEmpty() && (reports.isEmpty() || unsent.element().weight() <= left)) {
+            left -= unsent.element().weight();
+            reports.add(unsent.remove());
+        }
+        return reports;
+    }
+
+    /** A node with a small heap has a lower limit, which only its refusal shows. What it refuses even alone fails its call. */
+    private void sendAlone(List<AttemptReport> refused, boolean wasAlone, Failure why) {
+        for (AttemptReport report : refused.reversed()) {
+            if (wasAlone) {
+                report.references().end(session.scope.intake);
+                unsent.add(AttemptReport.unsendable(report.report().number(), why.type(), why.message()));
+            } else {
+                unsent.addFirst(report);
+                suspects++;
+            }
+        }
+    }
+
+    private void forget(AttemptReport report) {
+        Taken job = Objects.requireNonNull(taken.remove(report.report().number()));
+        memory.remove(job.callBytes);
+        job.attempt.forget();
+        job.arguments.end(session.scope.intake);
+        report.references().end(session.scope.intake);
+    }
+
+    private void take(Batch batch) {
+        // A service that took this worker for dead may give it a job that it still has.
+        batch.jobs().stream()
+                .filter(job -> !taken.containsKey(job.number()))
+                .forEach(job -> attempt(job, batch.policy()));
+        batch.work().map(this::held).ifPresent(this::awaitWork);
+        if (role.posts) {
+            // A node's client has no collector.
+            session.scope.holdings.giveBack(
+                    batch.jobs().stream().flatMap(job -> argumentsOf(job).stream()).distinct().toList());
+        }
+    }
+
+    /** Otherwise any number of workers could ask for the same room at once. */
+    private void reserveBatch(boolean isReserved) {
+        if (isReserved && !hasReservedBatch) {
+            memory.add(WorkerDesk.BATCH_BYTES);
+        } else if (!isReserved && hasReservedBatch) {
+            memory.remove(WorkerDesk.BATCH_BYTES);
+        }
+        hasReservedBatch = isReserved;
+    }
+
+    /** One that lacks memory also looks again, since other workers free that. */
+    private void beatLater() {
+        heartbeat.cancel();
+        if (!ended.isDone() && (!taken.isEmpty() || hasReservedBatch || memory.room() == 0)) {
+            heartbeat = loop.schedule(HEARTBEAT_NANOS, this::beat);
+        }
+    }
+
+    private void beat() {
+        // A service that is out of reach must not keep the room of others.
+        reserveBatch(false);
+        if (taken.isEmpty()) {
+            exchangeIfDue();
+        } else if (!isExchanging) {
+            exchangeSoon();
+        } else if (!isBeating) {
+            // An exchange with references may be waiting behind the program's own calls.
+            isBeating = true;
+            ask(() -> Objects.requireNonNull(desk).exchange(List.of(), 0, role.posts), answer -> {
+                isBeating = false;
+                take(answer.get());
+            });
+        }
+        beatLater();
     }
 
     /** An earlier promise of work is the same, or is about to settle. */
@@ -165,6 +276,9 @@ public final class Worker {
                     session.scope.holdings.drop(work);
                     awaitsWork = false;
                     exchangeIfDue();
+                    if (taken.isEmpty()) {
+                        beatLater();
+                    }
                 }));
     }
 
@@ -174,69 +288,70 @@ public final class Worker {
                 References.handleOf(References.handleOf(promise) == null ? promise.get() : promise)));
     }
 
+    private List<Held> argumentsOf(Job job) {
+        return job.message().references().stream().map(this::held).toList();
+    }
+
     private void attempt(Job job, ServicePolicy policy) {
-        taken.put(job.number(), job.message().bytes().length);
-        takenBytes += job.message().bytes().length;
-        CompletableFuture<Unsent> first = new CompletableFuture<>();
-        Ending done =
-                (outcome, references, isFinal) -> first.complete(report(job.number(), outcome, references, isFinal));
-        Runnable cancel = attempts.start(job, policy, done);
-        Loop.Timer timeout = loop.schedule(policy.timeout().toNanos(), () -> {
-            done.report(
-                    ClientFailures.unknown(
-                            "Timeout", "no answer after " + policy.timeout().toMillis() + " ms"),
-                    List.of(),
-                    false);
-            cancel.run();
-        });
-        var _ = first.thenAccept(report -> session.onLoop(() -> {
-            timeout.cancel();
-            unsent.add(report);
-            exchangeIfDue();
-        }));
-    }
-
-    /** An answer that would make its exchange too large to send becomes a failure, since it would end each worker in turn. */
-    private static Unsent report(long number, Outcome outcome, List<Held> references, boolean isFinal) {
-        long bytes = outcome.sizeBytes();
-        Set<Held> all = new HashSet<>();
-        for (var rest = new ArrayDeque<>(references); !rest.isEmpty(); ) {
-            Held held = rest.remove();
-            Outcome settled = held.outcome();
-            if (all.add(held) && settled != null) {
-                bytes += settled.sizeBytes();
-                rest.addAll(held.inside);
+        long number = job.number();
+        Loan arguments = new Loan();
+        arguments.takeArguments(argumentsOf(job));
+        var timeout = new Timeout(policy.timeout());
+        var isReported = new AtomicBoolean();
+        Ending done = (outcome, references, isFinal) -> {
+            if (isReported.compareAndSet(false, true)) {
+                var report = AttemptReport.of(number, outcome, references, isFinal, session.scope.intake);
+                session.onLoop(() -> {
+                    timeout.timer.cancel();
+                    unsent.add(report);
+                    exchangeIfDue();
+                });
             }
-        }
-        if (bytes > WorkerDesk.MOST_BYTES || all.size() > WorkerDesk.MOST_REFERENCES) {
-            return report(
-                    number,
-                    new Outcome.Failure(
-                            Outcome.Certainty.THREW,
-                            "TooLarge",
-                            "a service's answer can have 4 MiB and 1000 references",
-                            ORIGIN),
-                    List.of(),
-                    true);
-        }
-        List<Promise<?>> promises = references.stream()
-                .<Promise<?>>map(held -> References.promise(held, Object.class))
-                .toList();
-        Report report = switch (outcome) {
-            case Outcome.Data(Value value) -> new Report(number, new Packed(value.bytes(), promises), null, null, true);
-            case Outcome.Reference _ -> new Report(number, null, promises.getFirst(), null, true);
-            case Outcome.Failure failure -> Report.failed(number, failure, isFinal);
         };
-        return new Unsent(report, WorkerDesk.weigh(bytes, all.size()));
+        Attempt attempt = attempts.start(job, policy, done);
+        taken.put(number, new Taken(attempt, job.message().bytes().length, arguments));
+        memory.add(job.message().bytes().length);
+        timeout.watch(attempt, done, 0);
     }
 
-    /** Any failure ends the worker. */
-    private <T extends @Nullable Object> void ask(Supplier<Promise<T>> question, Consumer<T> then) {
+    /** The time that one attempt has. */
+    private final class Timeout {
+        private final Duration length;
+        private Loop.Timer timer = () -> {};
+
+        Timeout(Duration length) {
+            this.length = length;
+        }
+
+        void watch(Attempt attempt, Ending done, long passedNanos) {
+            long leftNanos = length.toNanos() + attempt.excusedNanos() - passedNanos;
+            if (leftNanos > 0) {
+                timer = loop.schedule(leftNanos, () -> watch(attempt, done, passedNanos + leftNanos));
+                return;
+            }
+            done.report(ClientFailures.unknown("Timeout", "no answer after " + length.toMillis() + " ms"), List.of(), false);
+            overrunning++;
+            var _ = attempt.cancel().thenRun(() -> session.onLoop(() -> {
+                overrunning--;
+                exchangeIfDue();
+            }));
+        }
+    }
+
+    /** Runs a task with the settled answer. Any exception ends the worker. */
+    private <T extends @Nullable Object> void ask(Supplier<Promise<T>> question, Consumer<Promise<T>> then) {
         orFail(() -> {
             Promise<T> answer = question.get();
-            var _ = held(answer)
-                    .whenSettled()
-                    .thenRun(() -> session.onLoop(() -> orFail(() -> then.accept(answer.get()))));
+            Loan arrivals = new Loan();
+            held(answer).arrivals = arrivals;
+            var _ = held(answer).whenSettled().thenRun(() -> session.onLoop(() -> {
+                // To look at a failure keeps it from the operator's list.
+                var _ = answer.failure();
+                if (!ended.isDone()) {
+                    orFail(() -> then.accept(answer));
+                }
+                arrivals.end(session.scope.intake);
+            }));
         });
     }
 
@@ -249,6 +364,11 @@ public final class Worker {
     }
 
     private void fail(Outcome.Failure reason) {
+        for (Taken job : taken.values()) {
+            job.attempt.forget();
+            job.arguments.end(session.scope.intake);
+        }
+        memory.clear();
         if (reason.type().equals(ClientFailures.CLOSED.type())) {
             ended.complete(null);
         } else {

@@ -158,6 +158,7 @@ public final class NodeProcess implements AutoCloseable {
         if (!isClosed) {
             isClosed = true;
             LOG.info("Stopping");
+            posts.finish();
             if (web != null) {
                 node.handOver(() -> {});
                 web.close();

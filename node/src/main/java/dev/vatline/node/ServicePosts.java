@@ -1,5 +1,7 @@
 package dev.vatline.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
@@ -24,6 +26,9 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
         /** Comes on a kernel's loop, several times a second while a service has calls. */
         void ensure(String service, int kernel);
 
+        /** Takes no more calls. The result completes once the services have the answers of those under way. */
+        CompletableFuture<Void> finish();
+
         void close();
     }
 
@@ -34,6 +39,8 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
      * @param credentials the folder of the files that endpoints name
      */
     public record Site(Supplier<Address> address, Dialer dialer, String token, Path credentials, int mostPacketBytes) {}
+
+    private static final long FINISH_SECONDS = 5;
 
     private @Nullable Supplier<Site> site;
     private @Nullable Workers workers;
@@ -63,6 +70,16 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
             workers.start(site.get());
         }
         workers.ensure(service, kernel);
+    }
+
+    /** Waits a little for the posts under way, whose answers can be saved only while this node leads. */
+    void finish() {
+        startFinishing().exceptionally(_ -> null).completeOnTimeout(null, FINISH_SECONDS, TimeUnit.SECONDS).join();
+    }
+
+    private synchronized CompletableFuture<Void> startFinishing() {
+        site = null;
+        return workers == null ? CompletableFuture.completedFuture(null) : workers.finish();
     }
 
     @Override

@@ -1,5 +1,10 @@
 package dev.vatline.gateway.post;
 
+import dev.vatline.client.CallMemory;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.core5.io.CloseMode;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Relay;
 import dev.vatline.client.Worker;
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class PostWorkers implements ServicePosts.Workers {
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final int COPIES_OF_A_CALL = 4;
+
     private record Key(String service, int kernel) {}
 
     private record Running(Relay relay, Worker worker, Loop.Timer idleness) {}
@@ -27,7 +34,11 @@ public final class PostWorkers implements ServicePosts.Workers {
     private final NettyLoop loop = NettyLoop.start("vatline-posts");
     private final Map<Key, Running> workers = new HashMap<>();
     private ServicePosts.@Nullable Site site;
-    private @Nullable HttpClient http;
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final CallMemory calls = new CallMemory(heapBytes / 4, HttpPoster.ATTEMPT_BYTES, COPIES_OF_A_CALL);
+    private final ReplyMemory replies = new ReplyMemory(Math.clamp(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES, 1 << 30));
+    private @Nullable CloseableHttpClient http;
+    private boolean isFinishing;
 
     @Override
     public void start(ServicePosts.Site node) {
@@ -38,6 +49,9 @@ public final class PostWorkers implements ServicePosts.Workers {
     public void ensure(String service, int kernel) {
         Key key = new Key(service, kernel);
         loop.execute(() -> {
+            if (isFinishing) {
+                return;
+            }
             Running running = workers.computeIfAbsent(key, this::startWorker);
             running.idleness.cancel();
             workers.put(
@@ -47,19 +61,27 @@ public final class PostWorkers implements ServicePosts.Workers {
     }
 
     @Override
+    public CompletableFuture<Void> finish() {
+        return CompletableFuture.completedFuture(null).thenComposeAsync(_ -> {
+            isFinishing = true;
+            return CompletableFuture.allOf(workers.values().stream().map(running -> running.worker.stop()).toArray(CompletableFuture<?>[]::new));
+        }, loop::execute);
+    }
+
+    @Override
     public void close() {
-        loop.execute(() -> Optional.ofNullable(http).ifPresent(HttpClient::shutdownNow));
+        loop.execute(() -> Optional.ofNullable(http).ifPresent(client -> client.close(CloseMode.IMMEDIATE)));
         loop.close();
     }
 
     private Running startWorker(Key key) {
         ServicePosts.Site node = Objects.requireNonNull(site);
-        http = http == null ? HttpPoster.newClient() : http;
+        http = http == null ? HttpPoster.newClient(SystemDefaultDnsResolver.INSTANCE) : http;
         var options = ClientOptions.of(List.of(node.address().get()), null, node.token())
                 .onKernel(key.kernel);
         Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes());
         Worker worker = relay.serve(
-                key.service, new HttpPoster(http, node.credentials(), relay.scope(), "service " + key.service));
+                key.service, new HttpPoster(http, replies, node.credentials(), relay.scope(), "service " + key.service), calls);
         var _ = worker.ended().whenComplete((_, _) -> {
             forget(key, relay);
             relay.close();

@@ -135,6 +135,10 @@ public final class Self implements Topology {
     }
 
     /** Adds a token for this process's own clients, which is in no charter. */
+    public boolean isOwn(Token token) {
+        return token.equals(ownToken);
+    }
+
     public void setOwnToken(Token token) {
         ownToken = token;
     }

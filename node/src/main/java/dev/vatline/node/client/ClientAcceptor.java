@@ -56,7 +56,9 @@ public final class ClientAcceptor implements Acceptor {
 
     /** Gives a client whose token was recognized its port, or refuses it. */
     void admit(Accepted connection, Token token, long mapVersion, int version, TokenCheck.Asker handshake) {
-        boolean isSpare = connected.get() >= capacity.clients;
+        // The node's own workers can go to no other node, and take no client's place.
+        boolean isOwn = self.isOwn(token);
+        boolean isSpare = !isOwn && connected.get() >= capacity.clients;
         if (isSpare
                 && (!token.grant().may(Role.OBSERVE) || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
             handshake.refused(Cause.UNAVAILABLE, fullness());
@@ -64,7 +66,7 @@ public final class ClientAcceptor implements Acceptor {
         }
         if (isSpare) {
             spareByToken.merge(token.digest(), 1, Integer::sum);
-        } else {
+        } else if (!isOwn) {
             connected.incrementAndGet();
         }
         LoopClients first = loops.getFirst();
@@ -84,7 +86,7 @@ public final class ClientAcceptor implements Acceptor {
     void left(Token token, boolean wasSpare) {
         if (wasSpare) {
             spareByToken.computeIfPresent(token.digest(), (_, places) -> places == 1 ? null : places - 1);
-        } else {
+        } else if (!self.isOwn(token)) {
             connected.decrementAndGet();
         }
     }

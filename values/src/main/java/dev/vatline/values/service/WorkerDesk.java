@@ -21,7 +21,7 @@ public interface WorkerDesk extends Remote {
     int MOST_BYTES = 4 << 20;
     /** In a call or an answer. */
     int MOST_REFERENCES = 1000;
-    /** Jobs or reports are added to a message until they weigh this much. */
+    /** The most that the jobs or reports of one message weigh, unless there is only one. */
     int BATCH_BYTES = 1 << 20;
 
     /** A call to attempt. Its {@code id} is the idempotency key. */

@@ -1,0 +1,147 @@
+package dev.vatline.simulator.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
+import dev.vatline.simulator.World;
+import dev.vatline.values.service.ServicePolicy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One call, one answer or the rest of a worker's process harms no other call. */
+class WorkersTest {
+    interface Archive extends Remote {
+        Promise<byte[]> swap(byte[] document, int wantedBytes);
+    }
+
+    interface Shelf extends Remote {
+        Promise<Integer> put(byte[] document);
+    }
+
+    interface Checker extends Remote {
+        Promise<List<Shelf>> check(List<Shelf> shelves);
+    }
+
+    static final class Store extends Durable<Void> implements Shelf {
+        @Override
+        public Promise<Integer> put(byte[] document) {
+            return Promise.of(document.length);
+        }
+    }
+
+    private static final String NAME = "outside";
+    private static final Caps SMALL_HEAP = Caps.DEFAULT.forHeap(128 << 20, 1);
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private World world;
+    private Client client;
+    private Client process;
+    private int lanes;
+    private int runs;
+
+    @Test
+    void callsThatFitAloneAreServedThoughTheyDoNotFitTogether() {
+        start(SMALL_HEAP, ServicePolicy.DEFAULT);
+        List<Promise<byte[]>> results = Stream.of(900_000, 1_400_000, 5)
+                .map(size -> lane(Archive.class).swap(new byte[size], 1))
+                .toList();
+        Promise<byte[]> nearlyAValue = lane(Archive.class).swap(new byte[SMALL_HEAP.valueBytes() - 50], 1);
+        world.run(Duration.ofSeconds(5));
+        serveArchive();
+        results.forEach(result -> assertThat(client.await(result, PATIENCE)).hasSize(1));
+        assertThatThrownBy(() -> client.await(nearlyAValue, PATIENCE)).hasMessageContainingAll("TooLarge", "not run");
+    }
+
+    @Test
+    void anAnswerThatTheNodeCannotTakeFailsOnlyItsCall() {
+        start(SMALL_HEAP, ServicePolicy.DEFAULT);
+        serveArchive();
+        Promise<byte[]> large = lane(Archive.class).swap(new byte[0], 3_000_000);
+        assertThatThrownBy(() -> client.await(large, PATIENCE)).hasMessageContainingAll("TooLarge", "threw");
+        assertThat(client.await(lane(Archive.class).swap(new byte[0], 7), PATIENCE)).hasSize(7);
+        assertThat(runs).isEqualTo(2);
+    }
+
+    @Test
+    void answersThatDoNotFitTogetherAreSentApart() {
+        start(Caps.DEFAULT.forHeap(64 << 20, 2), ServicePolicy.DEFAULT);
+        List<Promise<byte[]>> results = Stream.generate(() -> lane(Archive.class).swap(new byte[0], 300_000)).limit(6).toList();
+        world.run(Duration.ofSeconds(1));
+        serveArchive();
+        results.forEach(result -> assertThat(client.await(result, PATIENCE)).hasSize(300_000));
+        assertThat(runs).isEqualTo(6);
+    }
+
+    @Test
+    void anArgumentIsReleasedOnlyOnceNoOtherCallOrAnswerNeedsIt() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        Shelf shelf = client.await(client.create("shelf", Shelf.class, Blueprint.of(Store.class)));
+        List<Promise<List<Shelf>>> results = Stream.generate(() -> lane(Checker.class).check(List.of(shelf))).limit(40).toList();
+        world.run(Duration.ofSeconds(1));
+        List<Shelf> given = new ArrayList<>();
+        process.serve(NAME, Checker.class, shelves -> {
+            given.addAll(shelves);
+            process.release(shelves.getFirst());
+            return Promise.of(shelves);
+        });
+        results.forEach(result -> assertThat(client.await(result, PATIENCE)).containsExactly(shelf));
+        world.settle();
+        assertThatThrownBy(() -> given.getLast().put(new byte[0])).hasMessageContaining("released");
+    }
+
+    @Test
+    void anExceptionInAStageIsAttemptedAgainAndARefusalInOneIsAnAnswer() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        process.serve(NAME, Shelf.class, _ -> process.promise(
+                CompletableFuture.failedFuture(++runs < 3 ? new IOException("down") : new Refusal("no"))));
+        assertThatThrownBy(() -> client.await(lane(Shelf.class).put(new byte[0]), PATIENCE)).hasMessageContaining("Refusal");
+        assertThat(runs).isEqualTo(3);
+    }
+
+    @Test
+    void aWorkerIsNotTakenForDeadWhileItsClientIsSlowed() {
+        start(new Caps(64 << 10, 1L << 30, 16L << 30, 64 << 10, 1_000_000), ServicePolicy.DEFAULT.withAttempts(1));
+        Shelf shelf = client.await(client.create("shelf", Shelf.class, Blueprint.of(Store.class)));
+        Shelf stuck = process.newPromise(Shelf.class).promise().as(Shelf.class);
+        process.serve(NAME, Checker.class, shelves -> {
+            IntStream.range(0, 300).forEach(_ -> {
+                var _ = stuck.put(new byte[10_000]);
+            });
+            return Promise.of(shelves);
+        });
+        assertThat(client.await(lane(Checker.class).check(List.of()), PATIENCE)).isEmpty();
+        assertThat(client.await(lane(Checker.class).check(List.of(shelf)), PATIENCE)).containsExactly(shelf);
+    }
+
+    private void start(Caps caps, ServicePolicy policy) {
+        world = World.plan().regions("east").settings(Settings.DEFAULT.with(caps)).start();
+        client = world.client("east");
+        process = world.client("east");
+        world.createService(NAME, policy);
+    }
+
+    private void serveArchive() {
+        process.serve(NAME, Archive.class, (_, wantedBytes) -> {
+            runs++;
+            return Promise.of(new byte[wantedBytes]);
+        });
+    }
+
+    private <T extends Remote> T lane(Class<T> type) {
+        return client.service(NAME, type, "lane " + lanes++);
+    }
+}
