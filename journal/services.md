@@ -27,7 +27,7 @@ The alternatives were weighed, and not built.
 The kernel has one change. A failed promise that a turn returns becomes `THREW`, because the turn ran. A lane's turn must not count, or giving up could never say `NOT_RUN`. A fourth certainty would not do:
 the kernel keeps one flag for a whole run of tail calls, so a vat that had acted and then returned the service's result would also have been said not to have run.
 
-A restore can make `NOT_RUN` false too, since the old cluster may have attempted the call after the cut. So each call records the cluster that accepted it.
+A restore can make `NOT_RUN` false too, since the old cluster may have attempted the call after the cut. So a restored cluster [never says it](bugs/restored-service-said-not-run.md).
 A call that had not reached the service at the cut gets a new key. A key made from the lane and a count would survive that, but after a restore it could be given to a different call, which is worse.
 
 ## Calls that nobody answers

@@ -11,6 +11,7 @@ Now a local restore writes `hold_posts = true` in each node's file, and `cluster
 | A paused state in each service's policy | It would release one service at a time, with no restart. But the restore would have to rewrite vats' rows, and a backup of the trial would carry the pause into a real restore. |
 | Remove the addresses | That also rewrites rows, and loses what the trial is meant to check. |
 | Hold after every restore | A real recovery would gain a step that is easy to forget. |
+| On real machines, refuse until the configuration says which | [Added later](bugs/trial-restore-posted-for-real.md). That step cannot be forgotten. |
 
 The alternatives were weighed, and not built.
 

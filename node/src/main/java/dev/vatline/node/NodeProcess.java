@@ -209,7 +209,7 @@ public final class NodeProcess implements AutoCloseable {
                 Thread.ofPlatform().name("vatline-program-loader").daemon().factory());
         VatRuntime runtime = new VatRuntime(
                 topology, null, new ProgramCache(loader, config.allowsTrusted()), culprits, new SecureRandom());
-        runtime.postWith(config.holdsPosts() ? ServiceProgram.Posting.HELD : posts);
+        runtime.postWith(config.holdsPosts().orElse(false) ? ServiceProgram.Posting.HELD : posts);
         return KernelOpener.of(runtime);
     }
 }

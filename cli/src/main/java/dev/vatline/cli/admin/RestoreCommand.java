@@ -88,6 +88,11 @@ public final class RestoreCommand implements Callable<Integer> {
         nodes.forEach(RestoreCommand::requireEmpty);
         List<Integer> needed = isCheck || nodes.isEmpty() ? restore.allKernels() : kernels;
         restore.check(needed, meter.toward("Checking", bytesOf(restore, needed)));
+        if (nodes.stream().anyMatch(node -> node.holdsPosts().isEmpty()) && restore.hasService()) {
+            throw new IllegalArgumentException(
+                    "the backup has services, which would post to their real addresses. At the top of every node's configuration,"
+                            + " put hold_posts = true for a trial, or hold_posts = false if this cluster replaces the old one");
+        }
         List<String> restored = new ArrayList<>();
         if (!isCheck && nodes.isEmpty()) {
             LocalRestore.found(restore.manifest(), file -> restored.add(fill(restore, ConfigFile.read(file))));

@@ -1,5 +1,6 @@
 package dev.vatline.cli.cluster;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -74,6 +75,21 @@ class TrialRestoreIT {
             Thread.sleep(100);
         }
         assertThat(posts).isEmpty();
+    }
+
+    @Test
+    @Timeout(300)
+    void aConfigurationMustSayWhetherItsNodePosts() throws Exception {
+        backUpDuringTheFirstOfTwoCalls();
+        String settings = vatline.succeed("restore saved --check --new-token new.token").output();
+        Path file = folder.resolve("cluster/nodes/eu-1/node.toml");
+        Files.move(file.resolveSibling("data"), folder.resolve("old-data"));
+        String silent = Files.readString(file).replaceFirst("admin_token_sha256.*", settings.substring(settings.indexOf("restored = ")));
+        Files.writeString(file, silent);
+        assertThat(vatline.run("restore saved " + file).output()).contains("hold_posts = true for a trial");
+
+        Files.writeString(file, "hold_posts = false\n" + silent);
+        assertThat(vatline.succeed("restore saved " + file).output()).contains("Restored");
     }
 
     private Post backUpDuringTheFirstOfTwoCalls() throws Exception {

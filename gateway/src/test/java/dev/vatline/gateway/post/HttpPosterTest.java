@@ -1,5 +1,8 @@
 package dev.vatline.gateway.post;
 
+import dev.vatline.values.Scope;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -35,12 +38,15 @@ import org.junit.jupiter.api.Test;
 class HttpPosterTest {
     private record Posted(Worker.Attempt attempt, CompletableFuture<String> ending) {}
 
+    private static final Scope NO_REFERENCES = (Scope) Proxy.newProxyInstance(
+            Scope.class.getClassLoader(), new Class<?>[] {Scope.class}, InvocationHandler::invokeDefault);
+
     private final List<String> bodies = new CopyOnWriteArrayList<>();
     private final AtomicInteger connections = new AtomicInteger();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
     private final HttpPoster poster = new HttpPoster(
-            HttpPoster.newClient(names), new ReplyMemory(HttpPoster.MOST_REPLY_BYTES), Path.of(""), null, "bank");
+            HttpPoster.newClient(names), new ReplyMemory(HttpPoster.MOST_REPLY_BYTES), Path.of(""), NO_REFERENCES, "bank");
     private ServerSocket server;
     private volatile String reply = reply(200, "1");
 
@@ -133,7 +139,7 @@ class HttpPosterTest {
         Worker.Attempt attempt = poster.post(
                 new ServicePolicy.Endpoint("http://bank.test:" + server.getLocalPort(), Optional.empty()),
                 new UUID(1, 2),
-                ValueWriter.write(null, out -> out.value(call)),
+                ValueWriter.write(NO_REFERENCES, out -> out.value(call)),
                 (outcome, isFinal) -> ending.complete((isFinal ? "final " : "")
                         + (outcome instanceof Outcome.Failure failure ? failure.certainty() + " " + failure.type() : "value")));
         return new Posted(attempt, ending);

@@ -1,5 +1,11 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.Versions;
+import dev.vatline.base.Decoder;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.host.CutReader;
@@ -77,6 +83,23 @@ public record Restore(Path folder, Manifest manifest) {
                 read(kernel, _ -> {}, bytesRead);
             }
         }
+    }
+
+    /** Whether a service is in one of the kernels whose files are here. */
+    public boolean hasService() {
+        AtomicBoolean isFound = new AtomicBoolean();
+        for (int kernel : allKernels()) {
+            // Earlier formats had no services.
+            if (!isFound.get() && manifest.rowFormat() >= Versions.FIRST && Files.exists(BackupFolder.kernelFile(folder, kernel))) {
+                read(kernel, row -> isFound.compareAndSet(false, isService(row)), _ -> {});
+            }
+        }
+        return isFound.get();
+    }
+
+    private static boolean isService(Row row) {
+        return row.key()[0] == Space.VATS.code()
+                && ServiceProgram.isNamed(Vat.read(new Decoder(row.value())).program);
     }
 
     /** Writes a founder's replicas, the map's too, so that the cluster needs no {@code init}. The salt is a random number. */

@@ -1,5 +1,6 @@
 package dev.vatline.node.config;
 
+import java.util.Optional;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.node.Tuning;
@@ -99,7 +100,7 @@ public final class ConfigFile {
                 top.flag("allow_trusted", false),
                 // Keeps a copy of a cluster from repeating its calls to the outside. Off, since no HTTP service is then
                 // served. Turn it on to try a backup, as a local restore does. See journal/trial-restores.md.
-                top.flag("hold_posts", false),
+                top.has("hold_posts") ? Optional.of(top.flag("hold_posts", false)) : Optional.empty(),
                 // Injects delay, loss and partitions, so that one machine can stand in for regions: 80 ms measured
                 // 80.13. Off, since it only harms real traffic. Turn it on for tests. See journal/injected-faults.md.
                 top.has("conditions") ? top.path("conditions") : null,

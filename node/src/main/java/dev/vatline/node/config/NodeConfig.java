@@ -1,5 +1,6 @@
 package dev.vatline.node.config;
 
+import java.util.Optional;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One node's configuration file, checked. Every path is absolute.
  *
  * @param allowsTrusted whether it runs programs that were deployed without the isolation checks
- * @param holdsPosts whether the calls for services' HTTP addresses wait, and are not posted
+ * @param holdsPosts whether the calls for services' HTTP addresses wait, and are not posted, if the file says
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
@@ -27,7 +28,7 @@ public record NodeConfig(
         Path data,
         int threads,
         boolean allowsTrusted,
-        boolean holdsPosts,
+        Optional<Boolean> holdsPosts,
         @Nullable Path conditions,
         TlsFiles tls,
         @Nullable Web web,

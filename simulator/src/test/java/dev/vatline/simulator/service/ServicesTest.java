@@ -1,5 +1,6 @@
 package dev.vatline.simulator.service;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,6 +80,31 @@ class ServicesTest {
         @Override
         public Promise<Long> pipeline() {
             return screening.choose(new Counter()).add(5);
+        }
+    }
+
+    interface Gate extends Remote {
+        /** Lets the call go, and tells the certainty of its failure. */
+        Promise<String> open();
+    }
+
+    interface GateSteps {
+        Promise<String> tell();
+    }
+
+    static final class GatedCaller extends Durable<GateSteps> implements Gate, GateSteps {
+        private final Deferred<Screening> target = newPromise();
+        private final Promise<String> result = target.promise().as(Screening.class).check("payment");
+
+        @Override
+        public Promise<String> open() {
+            target.resolver().resolve(directory().lookup(NAME, Screening.class));
+            return after(result).tell();
+        }
+
+        @Override
+        public Promise<String> tell() {
+            return Promise.of(result.failure().map(failure -> failure.certainty().name()).orElse("none"));
         }
     }
 
@@ -417,6 +443,47 @@ class ServicesTest {
         assertThat(world.runUntil(result::isSettled, SECOND)).isTrue();
         assertThat(failureOf(result)).isEqualTo("UNKNOWN ServiceGaveUp");
         assertThat(attempts).hasSize(2);
+    }
+
+    @Test
+    void aCallThatHadNotReachedItsServiceAtTheBackupIsNeverSaidNotToHaveRun(@TempDir Path folder) {
+        restoreACallThatIsOnItsWay(folder);
+        configure(POLICY.givingUpAfter(SECOND).withBacklogBytes(1));
+        Promise<String> certainty = client.lookup("gate", Gate.class).open();
+        assertThat(client.await(certainty)).isEqualTo("UNKNOWN");
+
+        lane("a").note("fills the backlog");
+        assertThat(failureOf(lane("b").check("sent again"))).isEqualTo("UNKNOWN ServiceFull");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A call gets its key only when it reaches its service", withExceptions = AssertionError.class)
+    void aCallThatHadNotReachedItsServiceAtTheBackupKeepsItsKey(@TempDir Path folder) {
+        restoreACallThatIsOnItsWay(folder);
+        serve(world.client("east"), Promise::of);
+        client.await(client.lookup("gate", Gate.class).open());
+        assertThat(attempts.get(1).id).isEqualTo(attempts.get(0).id);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each reference to a lane is an object of its own", withExceptions = AssertionError.class)
+    void oneCallersReferencesToALaneKeepItsOrder() {
+        world.createService(NAME, POLICY);
+        serve(world.client("east"), Promise::of);
+        Screening kept = client.await(lane("a"));
+        List.of(lane("a").check("first"), kept.check("second")).forEach(client::await);
+        assertThat(attempts).extracting(Attempt::what).containsExactly("first", "second");
+    }
+
+    /** The old cluster makes the call after the backup. */
+    private void restoreACallThatIsOnItsWay(Path folder) {
+        world.createService(NAME, POLICY);
+        Gate gate = client.await(client.create("gate", Gate.class, Blueprint.of(GatedCaller.class)));
+        Restore backup = Backups.take(world, folder);
+        serve(world.client("east"), Promise::of);
+        client.await(gate.open());
+        world = World.plan().seed(2).regions("east").restoring(backup).start();
+        client = world.client("east");
     }
 
     private void configure(ServicePolicy policy) {

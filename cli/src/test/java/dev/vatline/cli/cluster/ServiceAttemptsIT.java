@@ -1,0 +1,139 @@
+package dev.vatline.cli.cluster;
+
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Attempts on real threads and sockets, while nodes stop or are full. */
+@Timeout(300)
+class ServiceAttemptsIT extends OnThreeNodes {
+    interface Bank extends Remote {
+        Promise<Void> pay();
+    }
+
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final BlockingQueue<HttpExchange> posts = new LinkedBlockingQueue<>();
+    private HttpServer server;
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void createTheBank() throws Exception {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", posts::add);
+        server.start();
+        launcher.succeed("services create bank --attempts 1 --attempt-timeout 10m --post http://127.0.0.1:" + server.getAddress().getPort());
+        launcher.succeed("vats move bank --kernel 0");
+        cluster = LocalCluster.open(folder.resolve("cluster"));
+    }
+
+    @AfterEach
+    void closeTheBank() {
+        cluster.close();
+        server.stop(0);
+    }
+
+    @Test
+    void aNodeThatIsStoppedWaitsForItsPosts() throws Exception {
+        try (Client client = connect()) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            LocalNode leader = cluster.leaderOf(0);
+            leader.process().orElseThrow().destroy();
+            while (!Files.readString(leader.logFile()).contains("Stopping")) {
+                Thread.sleep(10);
+            }
+            // Time enough to hand the kernel over.
+            Thread.sleep(500);
+            accept(post);
+            assertThat(paid).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A node can report its posts only while it leads", withExceptions = AssertionError.class)
+    void aNodeThatGivesTheLeadBackStillReportsItsPosts() throws Exception {
+        cluster.awaitHealthy(PATIENCE);
+        LocalNode home = cluster.leaderOf(0);
+        home.stop();
+        try (Client client = connect()) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            home.start();
+            cluster.awaitRejoined(home, PATIENCE);
+            while (!cluster.leaderOf(0).name().equals(home.name())) {
+                Thread.sleep(100);
+            }
+            accept(post);
+            assertThat(paid).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    void aNodeWithItsLimitOfClientsStillPosts() throws Exception {
+        for (LocalNode node : cluster.nodes()) {
+            Files.writeString(node.configFile(), "\n[tuning]\nmax_clients = 1\n", StandardOpenOption.APPEND);
+        }
+        cluster.killAll();
+        cluster.startAll(_ -> {});
+        cluster.close();
+        try (Client client = connect()) {
+            var _ = client.lookup("bank", Bank.class).pay();
+            assertThat(posts.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isNotNull();
+        }
+    }
+
+    @Test
+    void aMethodThatOutlastsItsTimeoutKeepsItsPlace() throws Exception {
+        launcher.succeed("services create slow --attempts 1 --attempt-timeout 100ms");
+        var mayReturn = new CompletableFuture<Void>();
+        var runs = new AtomicInteger();
+        try (Client client = connect()) {
+            client.serve("slow", Bank.class, () -> {
+                runs.incrementAndGet();
+                mayReturn.join();
+                return Promise.done();
+            }, 1);
+            Bank bank = client.lookup("slow", Bank.class);
+            var first = client.future(bank.pay());
+            var second = client.future(bank.pay());
+            assertThat(first).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("Timeout");
+            Thread.sleep(500);
+            assertThat(runs).hasValue(1);
+
+            mayReturn.complete(null);
+            assertThat(second.exceptionally(_ -> null)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    private Client connect() {
+        return Client.connect(cluster.operatorOptions().onKernel(0));
+    }
+
+    private static void accept(HttpExchange post) throws IOException {
+        try (post) {
+            post.sendResponseHeaders(204, -1);
+        }
+    }
+}
