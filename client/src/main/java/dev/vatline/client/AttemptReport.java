@@ -16,7 +16,10 @@ record AttemptReport(Report report, long weight, Loan references) {
     static AttemptReport of(long number, Outcome outcome, List<Held> references, boolean isFinal, WorkQueue intake) {
         Set<Held> all = Loan.reach(references);
         long bytes = outcome.sizeBytes()
-                + all.stream().flatMap(held -> Stream.ofNullable(held.outcome())).mapToLong(Outcome::sizeBytes).sum();
+                + all.stream()
+                        .flatMap(held -> Stream.ofNullable(held.outcome()))
+                        .mapToLong(Outcome::sizeBytes)
+                        .sum();
         if (bytes > WorkerDesk.MOST_BYTES || all.size() > WorkerDesk.MOST_REFERENCES) {
             return unsendable(number, "TooLarge", "a service's answer can have 4 MiB and 1000 references");
         }
@@ -38,6 +41,7 @@ record AttemptReport(Report report, long weight, Loan references) {
 
     static AttemptReport unsendable(long number, String type, String why) {
         var failure = new Outcome.Failure(Outcome.Certainty.THREW, type, why, Worker.ORIGIN);
-        return new AttemptReport(Report.failed(number, failure, true), WorkerDesk.weigh(failure.sizeBytes(), 0), new Loan());
+        return new AttemptReport(
+                Report.failed(number, failure, true), WorkerDesk.weigh(failure.sizeBytes(), 0), new Loan());
     }
 }

@@ -74,7 +74,10 @@ final class Draft implements Work {
 
     /** A worker that is slowed with its client would be taken for dead. With no references in it, its exchange need follow nothing. */
     boolean overtakes() {
-        return caller.isWorker && steps.stream().allMatch(step -> step instanceof Call && step.mentions().isEmpty());
+        return caller.isWorker
+                && steps.stream()
+                        .allMatch(
+                                step -> step instanceof Call && step.mentions().isEmpty());
     }
 
     boolean hasCall() {

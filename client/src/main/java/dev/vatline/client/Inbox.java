@@ -86,7 +86,8 @@ final class Inbox {
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
             Held promise = holdings.find(told.promise());
-            Predicate<Held> take = promise == null || promise.arrivals == null ? Inbox::isUsable : promise.arrivals::take;
+            Predicate<Held> take =
+                    promise == null || promise.arrivals == null ? Inbox::isUsable : promise.arrivals::take;
             List<Held> inside = acquire(told.outcome().references(), take);
             settleFollowing(surplus, take);
             settle(told, inside, surplus);

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
 import dev.vatline.base.Names;
@@ -13,6 +12,7 @@ import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

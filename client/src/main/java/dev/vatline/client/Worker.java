@@ -1,29 +1,25 @@
 package dev.vatline.client;
 
 import dev.vatline.api.Failure;
-import dev.vatline.values.service.WorkerDesk.Batch;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.vatline.api.Promise;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
-import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.service.WorkerDesk.Batch;
 import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.values.service.WorkerDesk.Report;
 import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Value;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -223,8 +219,10 @@ public final class Worker {
         batch.work().map(this::held).ifPresent(this::awaitWork);
         if (role.posts) {
             // A node's client has no collector.
-            session.scope.holdings.giveBack(
-                    batch.jobs().stream().flatMap(job -> argumentsOf(job).stream()).distinct().toList());
+            session.scope.holdings.giveBack(batch.jobs().stream()
+                    .flatMap(job -> argumentsOf(job).stream())
+                    .distinct()
+                    .toList());
         }
     }
 
@@ -329,12 +327,16 @@ public final class Worker {
                 timer = loop.schedule(leftNanos, () -> watch(attempt, done, passedNanos + leftNanos));
                 return;
             }
-            done.report(ClientFailures.unknown("Timeout", "no answer after " + length.toMillis() + " ms"), List.of(), false);
+            done.report(
+                    ClientFailures.unknown("Timeout", "no answer after " + length.toMillis() + " ms"),
+                    List.of(),
+                    false);
             overrunning++;
-            var _ = attempt.cancel().thenRun(() -> session.onLoop(() -> {
-                overrunning--;
-                exchangeIfDue();
-            }));
+            var _ = attempt.cancel()
+                    .thenRun(() -> session.onLoop(() -> {
+                        overrunning--;
+                        exchangeIfDue();
+                    }));
         }
     }
 
@@ -344,14 +346,16 @@ public final class Worker {
             Promise<T> answer = question.get();
             Loan arrivals = new Loan();
             held(answer).arrivals = arrivals;
-            var _ = held(answer).whenSettled().thenRun(() -> session.onLoop(() -> {
-                // To look at a failure keeps it from the operator's list.
-                var _ = answer.failure();
-                if (!ended.isDone()) {
-                    orFail(() -> then.accept(answer));
-                }
-                arrivals.end(session.scope.intake);
-            }));
+            var _ = held(answer)
+                    .whenSettled()
+                    .thenRun(() -> session.onLoop(() -> {
+                        // To look at a failure keeps it from the operator's list.
+                        var _ = answer.failure();
+                        if (!ended.isDone()) {
+                            orFail(() -> then.accept(answer));
+                        }
+                        arrivals.end(session.scope.intake);
+                    }));
         });
     }
 

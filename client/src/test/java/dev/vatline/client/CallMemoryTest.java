@@ -10,7 +10,8 @@ class CallMemoryTest {
     @Test
     void workersWhoseCallsNeverEndStayWithinTheTotalAndLeaveRoomForTheNext() {
         var memory = new CallMemory(32_000, 100, 4);
-        List<CallMemory.Share> shares = Stream.generate(() -> memory.new Share()).limit(5).toList();
+        List<CallMemory.Share> shares =
+                Stream.generate(() -> memory.new Share()).limit(5).toList();
         assertThat(shares).map(CallMemoryTest::fill).containsExactly(32, 16, 8, 4, 2);
 
         shares.getFirst().clear();

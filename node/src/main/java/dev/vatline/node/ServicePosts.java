@@ -1,7 +1,5 @@
 package dev.vatline.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
@@ -14,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,10 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
 
     /** Waits a little for the posts under way, whose answers can be saved only while this node leads. */
     void finish() {
-        startFinishing().exceptionally(_ -> null).completeOnTimeout(null, FINISH_SECONDS, TimeUnit.SECONDS).join();
+        startFinishing()
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, FINISH_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     private synchronized CompletableFuture<Void> startFinishing() {

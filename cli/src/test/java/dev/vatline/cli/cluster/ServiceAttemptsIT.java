@@ -1,6 +1,5 @@
 package dev.vatline.cli.cluster;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +43,8 @@ class ServiceAttemptsIT extends OnThreeNodes {
     void createTheBank() throws Exception {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", posts::add);
         server.start();
-        launcher.succeed("services create bank --attempts 1 --attempt-timeout 10m --post http://127.0.0.1:" + server.getAddress().getPort());
+        launcher.succeed("services create bank --attempts 1 --attempt-timeout 10m --post http://127.0.0.1:"
+                + server.getAddress().getPort());
         launcher.succeed("vats move bank --kernel 0");
         cluster = LocalCluster.open(folder.resolve("cluster"));
     }
@@ -110,11 +111,15 @@ class ServiceAttemptsIT extends OnThreeNodes {
         var mayReturn = new CompletableFuture<Void>();
         var runs = new AtomicInteger();
         try (Client client = connect()) {
-            client.serve("slow", Bank.class, () -> {
-                runs.incrementAndGet();
-                mayReturn.join();
-                return Promise.done();
-            }, 1);
+            client.serve(
+                    "slow",
+                    Bank.class,
+                    () -> {
+                        runs.incrementAndGet();
+                        mayReturn.join();
+                        return Promise.done();
+                    },
+                    1);
             Bank bank = client.lookup("slow", Bank.class);
             var first = client.future(bank.pay());
             var second = client.future(bank.pay());

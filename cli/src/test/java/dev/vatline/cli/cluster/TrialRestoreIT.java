@@ -1,6 +1,5 @@
 package dev.vatline.cli.cluster;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,6 +10,7 @@ import dev.vatline.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -81,10 +81,12 @@ class TrialRestoreIT {
     @Timeout(300)
     void aConfigurationMustSayWhetherItsNodePosts() throws Exception {
         backUpDuringTheFirstOfTwoCalls();
-        String settings = vatline.succeed("restore saved --check --new-token new.token").output();
+        String settings =
+                vatline.succeed("restore saved --check --new-token new.token").output();
         Path file = folder.resolve("cluster/nodes/eu-1/node.toml");
         Files.move(file.resolveSibling("data"), folder.resolve("old-data"));
-        String silent = Files.readString(file).replaceFirst("admin_token_sha256.*", settings.substring(settings.indexOf("restored = ")));
+        String silent = Files.readString(file)
+                .replaceFirst("admin_token_sha256.*", settings.substring(settings.indexOf("restored = ")));
         Files.writeString(file, silent);
         assertThat(vatline.run("restore saved " + file).output()).contains("hold_posts = true for a trial");
 

@@ -1,6 +1,42 @@
 package dev.vatline.gateway.post;
 
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.THREW;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.client.Relay;
+import dev.vatline.client.Worker;
+import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.platform.PrivateFiles;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.ProxySelector;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
@@ -17,47 +53,7 @@ import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
-import dev.vatline.client.Worker;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import java.io.ByteArrayInputStream;
-import java.io.SequenceInputStream;
-import java.net.NoRouteToHostException;
-import java.net.ProxySelector;
-import java.net.UnknownHostException;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import static dev.vatline.api.Failure.Certainty.NOT_RUN;
-import static dev.vatline.api.Failure.Certainty.THREW;
-import static dev.vatline.api.Failure.Certainty.UNKNOWN;
-
-import dev.vatline.api.Failure;
-import dev.vatline.client.Relay;
-import dev.vatline.gateway.call.JsonValues;
-import dev.vatline.platform.PrivateFiles;
-import dev.vatline.values.Outcomes;
-import dev.vatline.values.Scope;
-import dev.vatline.values.Values;
-import dev.vatline.values.service.ServicePolicy;
-import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Value;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.ConnectException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.UUID;
-import java.util.function.BiConsumer;
 
 /**
  * Makes each attempt as one POST, on a virtual thread. Failures are saved and shown to vats and observers, so none quotes the
@@ -82,14 +78,20 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
 
     /** It tries each of a name's addresses, and repeats nothing by itself. Once it has connected, only an interrupt ends its waits. */
     static CloseableHttpClient newClient(DnsResolver names) {
-        var heads = Http1Config.custom().setMaxLineLength(16 << 10).setMaxHeaderCount(200).build();
+        var heads = Http1Config.custom()
+                .setMaxLineLength(16 << 10)
+                .setMaxHeaderCount(200)
+                .build();
         var connections = PoolingHttpClientConnectionManagerBuilder.create()
                 .useSystemProperties()
                 .setDnsResolver(names)
-                .setConnectionFactory(ManagedHttpClientConnectionFactory.builder().http1Config(heads).build())
+                .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
+                        .http1Config(heads)
+                        .build())
                 .setMaxConnTotal(Integer.MAX_VALUE)
                 .setMaxConnPerRoute(Integer.MAX_VALUE)
-                .setDefaultSocketConfig(SocketConfig.custom().setSoTimeout(Timeout.DISABLED).build())
+                .setDefaultSocketConfig(
+                        SocketConfig.custom().setSoTimeout(Timeout.DISABLED).build())
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
                         .setConnectTimeout(Timeout.ofSeconds(5))
                         .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
@@ -132,12 +134,18 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
     }
 
     @Override
-    public Worker.Attempt post(ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done) {
+    public Worker.Attempt post(
+            ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done) {
         ReplyMemory.Part room = replies.new Part();
         return new Post(Thread.startVirtualThread(() -> attempt(endpoint, id, message, room, done)), room);
     }
 
-    private void attempt(ServicePolicy.Endpoint endpoint, UUID id, Value message, ReplyMemory.Part room, BiConsumer<Outcome, Boolean> done) {
+    private void attempt(
+            ServicePolicy.Endpoint endpoint,
+            UUID id,
+            Value message,
+            ReplyMemory.Part room,
+            BiConsumer<Outcome, Boolean> done) {
         HttpPost request = new HttpPost(endpoint.url());
         try {
             request.setEntity(new ByteArrayEntity(bodyOf(message).getBytes(StandardCharsets.UTF_8), null));
@@ -161,7 +169,9 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
         try {
             Reply reply = send(request, room);
             done.accept(
-                    isFinal(reply.status) ? answer(reply) : failure(UNKNOWN, "HttpStatus", Integer.toString(reply.status)),
+                    isFinal(reply.status)
+                            ? answer(reply)
+                            : failure(UNKNOWN, "HttpStatus", Integer.toString(reply.status)),
                     isFinal(reply.status));
         } catch (ConnectException | ConnectTimeoutException | NoRouteToHostException | UnknownHostException _) {
             done.accept(failure(NOT_RUN, "Unreachable", "the node cannot connect to the address"), false);
@@ -190,7 +200,8 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
             }
             return new Reply(reply.getCode(), body);
         } finally {
-            // A reply that was read to its end has given its connection back. To close any other would read all the rest.
+            // A reply that was read to its end has given its connection back. To close any other would read all the
+            // rest.
             request.cancel();
         }
     }

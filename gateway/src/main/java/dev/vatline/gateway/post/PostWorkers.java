@@ -1,24 +1,23 @@
 package dev.vatline.gateway.post;
 
 import dev.vatline.client.CallMemory;
-import java.util.concurrent.CompletableFuture;
-import org.apache.hc.client5.http.SystemDefaultDnsResolver;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.core5.io.CloseMode;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Relay;
 import dev.vatline.client.Worker;
 import dev.vatline.node.ServicePosts;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
-import java.net.http.HttpClient;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.core5.io.CloseMode;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own workers: an ordinary client for each of its services that has had calls to post lately, all on one loop. */
@@ -36,7 +35,8 @@ public final class PostWorkers implements ServicePosts.Workers {
     private ServicePosts.@Nullable Site site;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final CallMemory calls = new CallMemory(heapBytes / 4, HttpPoster.ATTEMPT_BYTES, COPIES_OF_A_CALL);
-    private final ReplyMemory replies = new ReplyMemory(Math.clamp(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES, 1 << 30));
+    private final ReplyMemory replies =
+            new ReplyMemory(Math.clamp(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES, 1 << 30));
     private @Nullable CloseableHttpClient http;
     private boolean isFinishing;
 
@@ -62,10 +62,15 @@ public final class PostWorkers implements ServicePosts.Workers {
 
     @Override
     public CompletableFuture<Void> finish() {
-        return CompletableFuture.completedFuture(null).thenComposeAsync(_ -> {
-            isFinishing = true;
-            return CompletableFuture.allOf(workers.values().stream().map(running -> running.worker.stop()).toArray(CompletableFuture<?>[]::new));
-        }, loop::execute);
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(
+                        _ -> {
+                            isFinishing = true;
+                            return CompletableFuture.allOf(workers.values().stream()
+                                    .map(running -> running.worker.stop())
+                                    .toArray(CompletableFuture<?>[]::new));
+                        },
+                        loop::execute);
     }
 
     @Override
@@ -81,7 +86,9 @@ public final class PostWorkers implements ServicePosts.Workers {
                 .onKernel(key.kernel);
         Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes());
         Worker worker = relay.serve(
-                key.service, new HttpPoster(http, replies, node.credentials(), relay.scope(), "service " + key.service), calls);
+                key.service,
+                new HttpPoster(http, replies, node.credentials(), relay.scope(), "service " + key.service),
+                calls);
         var _ = worker.ended().whenComplete((_, _) -> {
             forget(key, relay);
             relay.close();

@@ -1,25 +1,25 @@
 package dev.vatline.gateway.post;
 
-import dev.vatline.values.Scope;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Worker;
+import dev.vatline.values.Scope;
 import dev.vatline.values.ValueWriter;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.wire.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +46,11 @@ class HttpPosterTest {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
     private final HttpPoster poster = new HttpPoster(
-            HttpPoster.newClient(names), new ReplyMemory(HttpPoster.MOST_REPLY_BYTES), Path.of(""), NO_REFERENCES, "bank");
+            HttpPoster.newClient(names),
+            new ReplyMemory(HttpPoster.MOST_REPLY_BYTES),
+            Path.of(""),
+            NO_REFERENCES,
+            "bank");
     private ServerSocket server;
     private volatile String reply = reply(200, "1");
 
@@ -72,7 +76,9 @@ class HttpPosterTest {
 
     @Test
     void aSettledPromiseOfNothingIsPostedAsNull() {
-        post(Promise.of(Optional.empty()), List.of(Promise.done()), Map.of("a", Promise.done())).ending.join();
+        post(Promise.of(Optional.empty()), List.of(Promise.done()), Map.of("a", Promise.done()))
+                .ending
+                .join();
         assertThat(bodies).containsExactly("{\"method\":\"pay\",\"arguments\":[null,[null],{\"a\":null}]}");
     }
 
@@ -141,7 +147,9 @@ class HttpPosterTest {
                 new UUID(1, 2),
                 ValueWriter.write(NO_REFERENCES, out -> out.value(call)),
                 (outcome, isFinal) -> ending.complete((isFinal ? "final " : "")
-                        + (outcome instanceof Outcome.Failure failure ? failure.certainty() + " " + failure.type() : "value")));
+                        + (outcome instanceof Outcome.Failure failure
+                                ? failure.certainty() + " " + failure.type()
+                                : "value")));
         return new Posted(attempt, ending);
     }
 

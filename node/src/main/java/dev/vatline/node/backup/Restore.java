@@ -1,15 +1,13 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.vat.Vat;
-import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.vat.Vat;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.OfflineRows;
@@ -19,11 +17,13 @@ import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.node.migration.OldBackupKernel;
 import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.service.ServiceProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -90,7 +90,9 @@ public record Restore(Path folder, Manifest manifest) {
         AtomicBoolean isFound = new AtomicBoolean();
         for (int kernel : allKernels()) {
             // Earlier formats had no services.
-            if (!isFound.get() && manifest.rowFormat() >= Versions.FIRST && Files.exists(BackupFolder.kernelFile(folder, kernel))) {
+            if (!isFound.get()
+                    && manifest.rowFormat() >= Versions.FIRST
+                    && Files.exists(BackupFolder.kernelFile(folder, kernel))) {
                 read(kernel, row -> isFound.compareAndSet(false, isService(row)), _ -> {});
             }
         }
@@ -98,8 +100,7 @@ public record Restore(Path folder, Manifest manifest) {
     }
 
     private static boolean isService(Row row) {
-        return row.key()[0] == Space.VATS.code()
-                && ServiceProgram.isNamed(Vat.read(new Decoder(row.value())).program);
+        return row.key()[0] == Space.VATS.code() && ServiceProgram.isNamed(Vat.read(new Decoder(row.value())).program);
     }
 
     /** Writes a founder's replicas, the map's too, so that the cluster needs no {@code init}. The salt is a random number. */

@@ -1,6 +1,5 @@
 package dev.vatline.node.config;
 
-import java.util.Optional;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
@@ -8,6 +7,7 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

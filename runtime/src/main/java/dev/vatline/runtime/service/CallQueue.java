@@ -125,7 +125,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
         // A node posts a call again as soon as it is ready.
         boolean isBetweenPosts = policy.endpoint().isPresent() && oldest.attempts() > 0;
-        return runningCalls == 0 && !first(ready, 1).isEmpty() && !isBetweenPosts ? "no worker takes its calls" : oldest.trouble();
+        return runningCalls == 0 && !first(ready, 1).isEmpty() && !isBetweenPosts
+                ? "no worker takes its calls"
+                : oldest.trouble();
     }
 
     @Override
@@ -181,8 +183,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         reports.forEach(report -> take(worker, report));
         if (posts != policy.endpoint().isPresent()) {
             wakeIfWork();
-            return Promise.failed(
-                    new Failure(Failure.Certainty.NOT_RUN, "NotAllowed", "the service's calls go to " + (posts ? "Java workers" : "an HTTP address"), "service " + vatName()));
+            return Promise.failed(new Failure(
+                    Failure.Certainty.NOT_RUN,
+                    "NotAllowed",
+                    "the service's calls go to " + (posts ? "Java workers" : "an HTTP address"),
+                    "service " + vatName()));
         }
         List<Job> jobs = handOut(worker, Math.min(room, freePlaces()));
         if (runningCalls > 0) {
@@ -374,7 +379,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private void giveUp(long number, Head head) {
-        answer(number, head, Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
+        answer(
+                number,
+                head,
+                Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
     }
 
     /** The head must have left its table. */
@@ -389,7 +397,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         waitingBytes -= call.weight;
         resolve(
                 call.answer,
-                outcome instanceof Outcome.Failure failure ? Unattempted.asFarAsKnown(failure, head.mayHaveRun()) : outcome);
+                outcome instanceof Outcome.Failure failure
+                        ? Unattempted.asFarAsKnown(failure, head.mayHaveRun())
+                        : outcome);
         Next next = nexts.get(number);
         if (next == null) {
             lastInLane.remove(head.lane());

@@ -1,15 +1,15 @@
 package dev.vatline.runtime.service;
 
-import dev.vatline.api.Table;
-import dev.vatline.base.Versions;
-import dev.vatline.values.Values;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
+import dev.vatline.values.Values;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;

@@ -1,9 +1,9 @@
 package dev.vatline.runtime.service;
 
-import dev.vatline.api.SavedAs;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
+import dev.vatline.api.SavedAs;
 import dev.vatline.values.Packed;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;

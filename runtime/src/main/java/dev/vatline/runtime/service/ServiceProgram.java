@@ -1,12 +1,12 @@
 package dev.vatline.runtime.service;
 
-import dev.vatline.runtime.Topology;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Unanswered;
+import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.TurnRunner;

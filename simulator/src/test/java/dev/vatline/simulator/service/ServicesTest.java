@@ -1,6 +1,5 @@
 package dev.vatline.simulator.service;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +36,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServicesTest {
     interface Tally extends Remote {
@@ -94,7 +94,8 @@ class ServicesTest {
 
     static final class GatedCaller extends Durable<GateSteps> implements Gate, GateSteps {
         private final Deferred<Screening> target = newPromise();
-        private final Promise<String> result = target.promise().as(Screening.class).check("payment");
+        private final Promise<String> result =
+                target.promise().as(Screening.class).check("payment");
 
         @Override
         public Promise<String> open() {
@@ -104,7 +105,8 @@ class ServicesTest {
 
         @Override
         public Promise<String> tell() {
-            return Promise.of(result.failure().map(failure -> failure.certainty().name()).orElse("none"));
+            return Promise.of(
+                    result.failure().map(failure -> failure.certainty().name()).orElse("none"));
         }
     }
 
@@ -457,7 +459,9 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A call gets its key only when it reaches its service", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A call gets its key only when it reaches its service",
+            withExceptions = AssertionError.class)
     void aCallThatHadNotReachedItsServiceAtTheBackupKeepsItsKey(@TempDir Path folder) {
         restoreACallThatIsOnItsWay(folder);
         serve(world.client("east"), Promise::of);

@@ -72,14 +72,18 @@ class WorkersTest {
         serveArchive();
         Promise<byte[]> large = lane(Archive.class).swap(new byte[0], 3_000_000);
         assertThatThrownBy(() -> client.await(large, PATIENCE)).hasMessageContainingAll("TooLarge", "threw");
-        assertThat(client.await(lane(Archive.class).swap(new byte[0], 7), PATIENCE)).hasSize(7);
+        assertThat(client.await(lane(Archive.class).swap(new byte[0], 7), PATIENCE))
+                .hasSize(7);
         assertThat(runs).isEqualTo(2);
     }
 
     @Test
     void answersThatDoNotFitTogetherAreSentApart() {
         start(Caps.DEFAULT.forHeap(64 << 20, 2), ServicePolicy.DEFAULT);
-        List<Promise<byte[]>> results = Stream.generate(() -> lane(Archive.class).swap(new byte[0], 300_000)).limit(6).toList();
+        List<Promise<byte[]>> results = Stream.generate(
+                        () -> lane(Archive.class).swap(new byte[0], 300_000))
+                .limit(6)
+                .toList();
         world.run(Duration.ofSeconds(1));
         serveArchive();
         results.forEach(result -> assertThat(client.await(result, PATIENCE)).hasSize(300_000));
@@ -90,7 +94,10 @@ class WorkersTest {
     void anArgumentIsReleasedOnlyOnceNoOtherCallOrAnswerNeedsIt() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         Shelf shelf = client.await(client.create("shelf", Shelf.class, Blueprint.of(Store.class)));
-        List<Promise<List<Shelf>>> results = Stream.generate(() -> lane(Checker.class).check(List.of(shelf))).limit(40).toList();
+        List<Promise<List<Shelf>>> results = Stream.generate(
+                        () -> lane(Checker.class).check(List.of(shelf)))
+                .limit(40)
+                .toList();
         world.run(Duration.ofSeconds(1));
         List<Shelf> given = new ArrayList<>();
         process.serve(NAME, Checker.class, shelves -> {
@@ -106,9 +113,13 @@ class WorkersTest {
     @Test
     void anExceptionInAStageIsAttemptedAgainAndARefusalInOneIsAnAnswer() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
-        process.serve(NAME, Shelf.class, _ -> process.promise(
-                CompletableFuture.failedFuture(++runs < 3 ? new IOException("down") : new Refusal("no"))));
-        assertThatThrownBy(() -> client.await(lane(Shelf.class).put(new byte[0]), PATIENCE)).hasMessageContaining("Refusal");
+        process.serve(
+                NAME,
+                Shelf.class,
+                _ -> process.promise(
+                        CompletableFuture.failedFuture(++runs < 3 ? new IOException("down") : new Refusal("no"))));
+        assertThatThrownBy(() -> client.await(lane(Shelf.class).put(new byte[0]), PATIENCE))
+                .hasMessageContaining("Refusal");
         assertThat(runs).isEqualTo(3);
     }
 
@@ -124,11 +135,15 @@ class WorkersTest {
             return Promise.of(shelves);
         });
         assertThat(client.await(lane(Checker.class).check(List.of()), PATIENCE)).isEmpty();
-        assertThat(client.await(lane(Checker.class).check(List.of(shelf)), PATIENCE)).containsExactly(shelf);
+        assertThat(client.await(lane(Checker.class).check(List.of(shelf)), PATIENCE))
+                .containsExactly(shelf);
     }
 
     private void start(Caps caps, ServicePolicy policy) {
-        world = World.plan().regions("east").settings(Settings.DEFAULT.with(caps)).start();
+        world = World.plan()
+                .regions("east")
+                .settings(Settings.DEFAULT.with(caps))
+                .start();
         client = world.client("east");
         process = world.client("east");
         world.createService(NAME, policy);
