@@ -84,7 +84,7 @@ You can rename a parameter. If you rename two of one type, or the jar has no par
 A migration that begins by assigning a field must take it if any object can have it already, or that value would be lost: `since = old.since().orElse(now());`.
 
 A component that a record's migration takes must be `Optional` if it would be null in what was saved. A record that takes the place of one in a later form
-needs a migration from each of that one's forms. If instead the record that its migration takes gains one, removals must be allowed once.
+needs a migration from each of that one's forms. If instead the record that its migration takes gains one, you must vouch for it once.
 
 A library counts because it could hide a clock, and so does a JDK class that only trusted programs may use. Joda-Money, Guava's immutable collections and Kotlin's collections have none, so they do not count.
 

@@ -8,7 +8,7 @@ Found by: a model that read the code.
 
 **Fix.** A schema notes that a record's migration takes another which has the same form. An upgrade that brings this about for a form that may have been saved is refused, until the new record has a migration from that form too.
 
-**Cost.** The same happens when `Cents` was there first, and `Euros` gains its migration later. That is sound, and now needs `--allow-removals` once. A class-path program has no check beforehand,
+**Cost.** The same happens when `Cents` was there first, and `Euros` gains its migration later. That is sound, and now needs a `--vouch` once. A class-path program has no check beforehand,
 so there the record cannot be read, in either case, until it has that migration.
 
 **Tests.** `SleepingObjectsTest.aRecordThatHasAMigrationIsNotReplacedByOneInTheSameForm` and the two after it.

@@ -9,6 +9,7 @@ Found by: an independent test of programs and upgrades, on real nodes.
 **Fix.** One walk now lists every shape that may have written a place: it goes through migrations, promises, `Optional`s and conversions, and must name each kind of shape to compile.
 A case says its name, so the reader sends it to the first migration whatever its form. That also mends upgrades that were accepted earlier, for rows that have not been saved since.
 Where the bytes cannot tell, the upgrade is refused: behind a promise or a conversion, and for a case with the new record's own name.
+`--allow-removals` no longer lifts that refusal, since an unrelated removal needs it. It takes `--vouch record:PLACE`.
 
 A migration that took a `long` for a saved `Long` was told to add a migration. It is now told which type to take.
 

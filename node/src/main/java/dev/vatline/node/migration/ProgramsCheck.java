@@ -5,13 +5,15 @@ import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.program.Vouches;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Lists the programs that an earlier release deployed, and that this release would refuse. It loads each one's jar. */
+/** Lists the programs that an earlier release deployed, and that this release would refuse or park objects of. It loads their jars. */
 final class ProgramsCheck {
     private final Set<List<String>> seen = new HashSet<>();
     private final List<String> notes = new ArrayList<>();
@@ -24,13 +26,46 @@ final class ProgramsCheck {
         if (kernel.id() != Charter.KEEPERS) {
             StoredPrograms programs = new StoredPrograms(kernel);
             programs.installed().forEach((program, digest) -> check(programs, program, digest));
-            programs.registered().forEach((program, digest) -> check(programs, program, digest));
+            programs.registered().forEach((program, digest) -> {
+                check(programs, program, digest);
+                checkFields(programs, program, digest);
+            });
         }
     }
 
     private void check(StoredPrograms programs, String program, String digest) {
         if (!Jar.isTrusted(digest) && seen.add(List.of(program, digest))) {
             programs.jar(digest).ifPresent(jar -> judge(program, jar));
+        }
+    }
+
+    private void checkFields(StoredPrograms programs, String program, String running) {
+        List<String> versions = programs.versionsOf(program);
+        if (versions.size() == 1) {
+            return;
+        }
+        Schema saved = Schema.empty();
+        for (String digest : versions) {
+            Schema next = schemaOf(programs, digest);
+            saved = next.parts().isEmpty() ? saved : new Upgrade(saved, next).merged();
+        }
+        List<String> fields = new Upgrade(saved, schemaOf(programs, running)).unclearFields();
+        if (!fields.isEmpty() && seen.add(List.of(program))) {
+            notes.add("Old objects of the program %s may wait for an upgrade:%n%s"
+                    .formatted(program, String.join("\n", fields)));
+        }
+    }
+
+    /** It has no parts if the jar is dropped or refused. A trusted one is not loaded, since that could have effects. */
+    private static Schema schemaOf(StoredPrograms programs, String digest) {
+        HostSettings.standardize();
+        try {
+            return programs.jar(digest)
+                    .filter(_ -> !Jar.isTrusted(digest))
+                    .map(jar -> Schema.of(jar, LoadedProgram.load(jar).durableTypes()))
+                    .orElseGet(Schema::empty);
+        } catch (ProgramRefused _) {
+            return Schema.empty();
         }
     }
 

@@ -46,6 +46,12 @@ public record StoredPrograms(StoredGroup kernel) {
         return digests;
     }
 
+    /** The digests of all versions of one of those, in order. */
+    List<String> versionsOf(String program) {
+        return read(Objects.requireNonNull(keysOf("programs").get(program)), Versions.class)
+                .digests();
+    }
+
     public Optional<byte[]> jar(String digest) {
         return Optional.ofNullable(keysOf("jars").get(digest)).map(key -> read(key, byte[].class));
     }

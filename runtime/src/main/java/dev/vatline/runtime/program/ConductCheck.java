@@ -187,7 +187,7 @@ public final class ConductCheck {
             refuse(
                     path,
                     Claim.RECORD,
-                    subjectOf(path),
+                    Vouches.subjectOf(path),
                     path + " may have no value in saved records, and its constructor may then use a clock or chance,"
                             + " so each reading would give another: leave it as it is there, and set it where new records are made; if it is always the same");
         } else if (mayBeAbsent
@@ -197,7 +197,7 @@ public final class ConductCheck {
             refuse(
                     path,
                     Claim.RECORD,
-                    subjectOf(path),
+                    Vouches.subjectOf(path),
                     path
                             + " is zero or empty in records that were saved without it, and its constructor may refuse that,"
                             + " so they could not be read: add a @Migration that gives it a value; if it accepts them all");
@@ -208,7 +208,7 @@ public final class ConductCheck {
             refuse(
                     path,
                     Claim.RECORD,
-                    subjectOf(path),
+                    Vouches.subjectOf(path),
                     path + " was added by an upgrade, and the code that fills it in has changed, so records"
                             + " that have not been saved since could get another value: keep that code, or add a @Migration; if they get the same");
         }
@@ -219,7 +219,7 @@ public final class ConductCheck {
             refuse(
                     path,
                     Claim.RECORD,
-                    subjectOf(path),
+                    Vouches.subjectOf(path),
                     "the @Migration of " + path
                             + " may use a clock or chance, and runs whenever a saved record is read,"
                             + " so each reading would give another: use only the old record and constants; if it always gives the same");
@@ -261,11 +261,6 @@ public final class ConductCheck {
         if (!upgrade.vouches().has(claim, subject)) {
             problems.add(new Problem(near, text + ", use " + claim.option(subject)));
         }
-    }
-
-    /** A path without what a shell would expand. */
-    private static String subjectOf(String path) {
-        return path.replaceAll("#\\d+|[(){}\\[\\]]", "").replaceAll("::|[ =]", ".");
     }
 
     private @Nullable Part saved(String path) {

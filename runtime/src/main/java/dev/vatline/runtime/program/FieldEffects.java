@@ -202,8 +202,11 @@ final class FieldEffects {
         /** Of a call, or of one run of a function with what it has captured. */
         private Summary call(Instruction call, List<Set<Source>> operands) {
             Set<Source> first = operands.isEmpty() ? OTHER : operands.getFirst();
+            boolean isHandedAnything = operands.stream()
+                    .flatMap(Set::stream)
+                    .anyMatch(source -> source.kind != Kind.GIVEN && source.kind != Kind.OTHER);
             return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
-                    .map(target -> of(target, operands))
+                    .map(target -> isHandedAnything ? of(target, operands) : new Summary(Set.of(), madeOf(operands)))
                     .reduce((one, other) ->
                             new Summary(common(one.facts, other.facts), either(one.result, other.result)))
                     .or(() -> OwnCode.called(call)

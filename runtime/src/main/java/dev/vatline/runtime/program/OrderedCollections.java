@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,12 +21,14 @@ public final class OrderedCollections {
     private OrderedCollections() {}
 
     public static <T> Set<T> setOf(T[] items) {
-        Set<T> set = copyOf(Arrays.asList(items));
-        if (set.size() < items.length) {
-            Forecast.print(Arrays.asList(items));
-            return Set.of(items); // It throws, and names the repeated item.
+        Set<T> set = new LinkedHashSet<>();
+        for (T item : items) {
+            if (!set.add(Objects.requireNonNull(item))) {
+                Forecast.print(item);
+                throw new IllegalArgumentException("duplicate element: " + StableTexts.printable(item));
+            }
         }
-        return set;
+        return copyOf(set);
     }
 
     public static Map<Object, Object> mapOf(Object[] keysAndValues) {
@@ -93,7 +94,7 @@ public final class OrderedCollections {
     private static <K, V> void putNew(Map<K, V> map, K key, V value) {
         if (map.put(Objects.requireNonNull(key), Objects.requireNonNull(value)) != null) {
             Forecast.print(key);
-            throw new IllegalArgumentException("duplicate key: " + key);
+            throw new IllegalArgumentException("duplicate key: " + StableTexts.printable(key));
         }
     }
 

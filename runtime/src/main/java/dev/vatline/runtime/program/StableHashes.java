@@ -2,6 +2,8 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.values.EnumShape;
 import java.math.MathContext;
+import java.text.CompactNumberFormat;
+import java.text.DecimalFormatSymbols;
 import java.time.Period;
 import java.time.chrono.ChronoPeriod;
 import java.time.chrono.Chronology;
@@ -68,8 +70,10 @@ public final class StableHashes {
             case Map.Entry<?, ?> entry -> ofPart(entry.getKey()) ^ ofPart(entry.getValue());
             case Optional<?> optional -> ofPart(optional.orElse(null));
             case Period period -> period.hashCode();
-            // The JDK hashes these by an enum or a class.
+            // The JDK hashes these by an enum, a class or a currency.
             case MathContext _, Chronology _, ChronoPeriod _ -> value.toString().hashCode();
+            case DecimalFormatSymbols symbols -> symbols.getLocale().hashCode();
+            case CompactNumberFormat format -> format.getGroupingSize();
             case Comparator<?> _ when Author.OF_HASH.get(value.getClass()) == Author.PLATFORM -> OF_AN_IDENTITY;
             default -> value.hashCode();
         };

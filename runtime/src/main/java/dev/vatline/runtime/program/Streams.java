@@ -76,7 +76,9 @@ public final class Streams {
         V earlier = all.putIfAbsent(key, Objects.requireNonNull(value));
         if (earlier != null) {
             Forecast.print(Arrays.asList(key, earlier, value));
-            throw new IllegalStateException("Duplicate key " + key + ", with the values " + earlier + " and " + value);
+            throw new IllegalStateException("Duplicate key %s, with the values %s and %s"
+                    .formatted(
+                            StableTexts.printable(key), StableTexts.printable(earlier), StableTexts.printable(value)));
         }
     }
 

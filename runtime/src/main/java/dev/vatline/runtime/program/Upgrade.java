@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
 
     private static final String SAME_FORM =
             " may have been saved by the record that its migration takes, and would not be converted:"
-                    + " add a @Migration from that form too; if the record in this place is the same as before, allow removals";
+                    + " add a @Migration from that form too; if the record in this place is the same as before, use ";
 
     public Upgrade(Schema saved, Schema next) {
         this(saved, next, Vouches.NONE);
@@ -86,7 +87,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
         next.parts().forEach((path, after) -> {
             add(path, Absences.unclear(path, after, saved), problems);
             if (isAdded(path, after)) {
-                add(path, addition(path, after, allowRemovals), problems);
+                add(path, addition(path, after), problems);
             } else if (after.is(Mark.TAKEN)) {
                 add(path, Absences.neverSaved(path, after, saved, allowRemovals), problems);
             } else if (after.role() == Role.COMPONENT && after.is(Mark.MIGRATED) && isKept(after.parent())) {
@@ -95,6 +96,13 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
         });
         problems.addAll(unvouched(saved.signatures().problems(next.signatures())));
         return problems;
+    }
+
+    /** Those of the reasons for which old objects are parked, if an earlier release has accepted the new version. */
+    public List<String> unclearFields() {
+        return next.parts().entrySet().stream()
+                .flatMap(part -> Stream.ofNullable(Absences.unclear(part.getKey(), part.getValue(), saved)))
+                .toList();
     }
 
     /** The further reasons to refuse it if a rollback has left an earlier version running. */
@@ -273,7 +281,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                 : topOf(part.parent(), schema);
     }
 
-    private @Nullable String addition(String path, Part after, boolean allowRemovals) {
+    private @Nullable String addition(String path, Part after) {
         String constructed = " is new, and the constructor sets or fills it, which does not run for old objects";
         return switch (after.role()) {
             case KEY ->
@@ -298,7 +306,12 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                                 + Claim.EMPTY.option(table)
                         : null;
             }
-            case CONTENT -> after.type().equals(LOOKALIKE) && !allowRemovals ? after.parent() + SAME_FORM : null;
+            case CONTENT -> {
+                String record = Vouches.subjectOf(after.parent());
+                yield after.type().equals(LOOKALIKE) && !vouches.has(Claim.RECORD, record)
+                        ? after.parent() + SAME_FORM + Claim.RECORD.option(record)
+                        : null;
+            }
             default -> null;
         };
     }

@@ -39,6 +39,11 @@ public record Vouches(List<String> words) {
         }
     }
 
+    /** A schema's path without what a shell would expand. */
+    static String subjectOf(String path) {
+        return path.replaceAll("#\\d+|[(){}\\[\\]]", "").replaceAll("::|[ =]", ".");
+    }
+
     /** As {@link #has}, but a word can also name the subject's class or package. */
     boolean covers(Claim claim, String subject) {
         return words.stream().anyMatch(word -> (claim.word(subject) + ".").startsWith(word + "."));

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -396,6 +397,17 @@ class FirstValuesTest {
                 .singleElement()
                 .asString()
                 .contains("n is new, and the constructor sets");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void whatAnEarlierReleaseLetAMigrationLeaveUnsetIsNotTakenForZero() {
+        app.force(source(
+                "int early; long n; A(long given) { n = given; }"
+                        + MIGRATION.replace("old) {}", "old) { if (early > 0) n = 7; }"),
+                "",
+                "n"));
+        assertThat(app.run("")).isNotEqualTo("0");
     }
 
     private List<String> vouch(String members) {

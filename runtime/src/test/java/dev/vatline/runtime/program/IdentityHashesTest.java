@@ -90,10 +90,27 @@ class IdentityHashesTest {
             Arrays.toString(new int[1][0])                                | [[I@1]
             Arrays.deepToString(new Object[][] {{new int[1], new Object()}}) | [[[0], java.lang.Object@1]]
             Stream.of(new Plain()).map(Plain::toString).toList()          | [app.App$Plain@1]
+            new java.text.DecimalFormatSymbols(Locale.US).hashCode() == Locale.US.hashCode() | true
             (Runnable) () -> {}                                           | app.App$$Lambda@1
             """)
     void whatHasOnlyAnIdentityShowsNone(String expression, String shown) {
         assertThat(run(List.of(), "result = \"\" + (" + expression + ");")).isEqualTo(shown);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Set.of(x, x)",
+                "Map.of(x, 1, x, 2)",
+                "Stream.of(x, x).collect(Collectors.toMap(_ -> 1, it -> it))"
+            })
+    void norDoesTheMessageAboutARepeatedItem(String making) {
+        assertThat(run(
+                        List.of(),
+                        "Object x = new int[0]; try { " + making
+                                + "; } catch (RuntimeException e) { result = e.getMessage(); }"))
+                .asString()
+                .endsWith("[I@1");
     }
 
     @Test

@@ -20,6 +20,9 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A jar is not deployed if a library could carry state from one turn to another. */
 @Isolated
@@ -171,6 +175,33 @@ class LibraryStateTest {
                 "app/App.class",
                 (_, bytes) -> ClassFile.of().transformClass(ClassFile.of().parse(bytes), swapping));
         return Jars.zip(files);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void stateThatALaterReleaseOfAListedLibraryAddsIsRefused() {
+        ClassDesc ids = ClassDesc.of("com.google.common.base.Ids");
+        byte[] added = ClassFile.of()
+                .build(
+                        ids,
+                        type -> type.withField(
+                                "last", ConstantDescs.CD_int, ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC));
+        Map<String, byte[]> files =
+                LibraryJars.classes("", "result = ++Lib.last;", "public static class Lib { static int last; }");
+        ClassTransform redirecting = ClassTransform.transformingMethodBodies((out, element) -> {
+            if (element instanceof FieldInstruction access && access.name().equalsString("last")) {
+                out.fieldAccess(access.opcode(), ids, "last", ConstantDescs.CD_int);
+            } else {
+                out.with(element);
+            }
+        });
+        files.compute(
+                "app/App.class",
+                (_, bytes) -> ClassFile.of().transformClass(ClassFile.of().parse(bytes), redirecting));
+        files.put("META-INF/lib/guava.jar", Jars.zip(Map.of("com/google/common/base/Ids.class", added)));
+        byte[] jar = LibraryJars.withLibMovedOut(files);
+
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:com.google.common.base.Ids.last");
     }
 
     private static byte[] withLibrary(String members) {

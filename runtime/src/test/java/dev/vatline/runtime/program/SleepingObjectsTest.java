@@ -213,7 +213,9 @@ class SleepingObjectsTest {
         String third =
                 "record Euros(long n) { record Old(long n) {} @Migration(from = 1) static Euros of(Old old) { return new Euros(old.n()); } }"
                         + cents;
-        assertThat(app.upgrade(Jars.compile(source(third, "", "sum")), true)).isEmpty();
+        byte[] jar = Jars.compile(source(third, "", "sum"));
+        assertThat(app.upgrade(jar, true)).hasSize(1);
+        assertThat(app.upgrade(jar, false, "record:app.A.sum")).isEmpty();
         assertThat(app.upgrade(source(third, "", "sum.n()"))).isEmpty();
         assertThat(app.run("")).isEqualTo("500");
     }

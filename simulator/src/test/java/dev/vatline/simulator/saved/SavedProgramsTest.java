@@ -34,6 +34,7 @@ import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third release wrote the saved folder by {@link #deployPrograms}. It accepted what this one refuses. */
 class SavedProgramsTest {
@@ -87,7 +88,26 @@ class SavedProgramsTest {
                 .singleElement()
                 .asString()
                 .contains("The program counting will not run", "--vouch cache:lib.Ids.last");
+        assertThat(FolderCheck.require(data, founding))
+                .filteredOn(note -> note.startsWith("Old objects"))
+                .singleElement()
+                .asString()
+                .contains("of the program books", "app.Vat.since may be new to an object");
         assertThat(SavedFolders.contents(data)).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void everyProgramThatTheThirdReleaseRanGoesOnRunning() throws IOException {
+        SavedFolders.copy("format-3-programs", data);
+        try (var cluster = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)));
+                Client client = cluster.client(options -> options)) {
+            Promise<String> sleeper = client.lookup("sleeper", Books.class).show();
+            cluster.settle();
+
+            assertThat(cluster.total(Census::parkedTurns)).isZero();
+            assertThat(client.await(sleeper)).startsWith("10000 less 5");
+        }
     }
 
     @Test
