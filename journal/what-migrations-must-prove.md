@@ -27,6 +27,8 @@ One small interpreter follows all paths through the bytecode, and into the progr
 - **Records.** The constructor is followed with zero or nothing for the added component. It must not throw because of that, fill it from a clock or by chance, or fill it by other code than before.
 - **Exceptions.** One that vanishes is a removal. Looking for another in its place is a renaming.
 
+With Jackson among a program's own classes, the first version took 30 seconds of a kernel's thread. It now follows only methods that are handed the object or lead to work, and at most 200 calls from a record.
+
 Running the code on made-up values was rejected: no made-up account number passes a real constructor's checks, and one run shows one path.
 
 **Wrong guesses.** At first any start in a migration paid for a conditional one in the constructor. `MutatedProgramsTest` found within twelve seeds that a `try` could skip it.

@@ -103,6 +103,8 @@ final class CodeReach {
     private final Map<String, List<String>> ancestries = new HashMap<>();
     private final Map<ClassModel, Constructors> constructors = new HashMap<>();
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
+    private final Map<String, List<String>> plainSubtypes = new HashMap<>();
+    private final Map<Method, Optional<MethodModel>> models = new HashMap<>();
     private final Map<Method, Flow> flows = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
@@ -445,8 +447,13 @@ final class CodeReach {
         List<String> own = lineage.isEmpty() ? lineage : ancestry(lineage.getFirst());
         boolean isOnItself = own.contains(owner)
                 && (!isInterface || (own.contains(caller.owner) && !lineage.contains(caller.owner)));
-        Stream<List<String>> others = classes.keySet().stream()
-                .filter(name -> ancestry(name).contains(owner) && !isDurable(name))
+        Stream<List<String>> others = plainSubtypes
+                .computeIfAbsent(
+                        owner,
+                        _ -> classes.keySet().stream()
+                                .filter(name -> ancestry(name).contains(owner) && !isDurable(name))
+                                .toList())
+                .stream()
                 .map(this::ancestry);
         return Stream.concat(Stream.of(isOnItself ? own : ancestry(owner)), others);
     }
@@ -511,10 +518,12 @@ final class CodeReach {
     }
 
     Optional<MethodModel> modelOf(Method method) {
-        return modelsOf(method.owner)
-                .filter(model -> model.methodName().equalsString(method.name)
-                        && model.methodType().equalsString(method.descriptor))
-                .findFirst();
+        return models.computeIfAbsent(
+                method,
+                _ -> modelsOf(method.owner)
+                        .filter(model -> model.methodName().equalsString(method.name)
+                                && model.methodType().equalsString(method.descriptor))
+                        .findFirst());
     }
 
     List<Instruction> instructions(Method method) {
@@ -524,7 +533,7 @@ final class CodeReach {
                     ? List.of()
                     : constructors.computeIfAbsent(model, Constructors::new).initializerOf(method.descriptor);
         } else if (!method.isConstant()) {
-            return Constructors.instructionsIn(elements(method));
+            return flowOf(method).instructions();
         }
         List<Instruction> all = Constructors.instructionsIn(elements(Method.staticBlocks(method.owner)));
         int start = 0;

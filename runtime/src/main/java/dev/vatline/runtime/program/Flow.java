@@ -11,6 +11,7 @@ import java.lang.classfile.instruction.ThrowInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,10 @@ final class Flow {
                 default -> {}
             }
         }
+    }
+
+    List<Instruction> instructions() {
+        return Collections.unmodifiableList(instructions);
     }
 
     int size() {

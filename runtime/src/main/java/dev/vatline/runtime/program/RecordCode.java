@@ -77,6 +77,9 @@ final class RecordCode {
 
     private record Summary(Known result, Set<Risk> risks) {}
 
+    /** A kernel waits for the check, so code that goes further is taken to run every risk. */
+    private static final int MAX_CALLS = 200;
+
     private static final Known UNKNOWN = new Known(Special.UNKNOWN, false, false);
 
     private static final Pattern BY_CHANCE = Pattern.compile(
@@ -147,7 +150,7 @@ final class RecordCode {
 
     private Summary of(Method method, List<Known> arguments) {
         Known result = Known.from(Special.UNKNOWN, arguments);
-        if (depth == Interpreter.MAX_DEPTH) {
+        if (depth == Interpreter.MAX_DEPTH || summaries.size() == MAX_CALLS) {
             return new Summary(result, EnumSet.allOf(Risk.class));
         }
         Call call = new Call(method, List.copyOf(arguments));

@@ -13,8 +13,11 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +46,7 @@ final class StartedWork {
     private final List<RemoteType> steps;
     private final Class<?> type;
     private final Map<Method, Map<Start, Long>> counts = new HashMap<>();
+    private final Set<Method> leadingToWork = new HashSet<>();
     private final Set<Method> entered = new HashSet<>();
 
     StartedWork(CodeReach code, Collection<ObjectType> types, Class<?> type) {
@@ -60,7 +64,35 @@ final class StartedWork {
     }
 
     /** For each kind of work, how many ways lead from a method to it. */
-    Map<Start, Long> of(Method method) {
+    Map<Start, Long> of(Method root) {
+        Map<Method, List<Method>> callers = new HashMap<>();
+        Deque<Method> pending = new ArrayDeque<>();
+        for (Method method : code.runBy(List.of(root), type)) {
+            code.calledBy(code.instructions(method), method, type)
+                    .forEach(callee -> callers.computeIfAbsent(callee, _ -> new ArrayList<>())
+                            .add(method));
+            if (code.instructions(method).stream()
+                    .flatMap(this::startedBy)
+                    .findAny()
+                    .isPresent()) {
+                pending.add(method);
+            }
+        }
+        leadingToWork.clear();
+        while (!pending.isEmpty()) {
+            Method method = pending.remove();
+            if (leadingToWork.add(method)) {
+                pending.addAll(callers.getOrDefault(method, List.of()));
+            }
+        }
+        return count(root);
+    }
+
+    private Stream<String> startedBy(Instruction instruction) {
+        return Stream.concat(sentBy(instruction), madeBy(instruction));
+    }
+
+    private Map<Start, Long> count(Method method) {
         Map<Start, Long> known = counts.get(method);
         if (known != null) {
             return known;
@@ -82,10 +114,11 @@ final class StartedWork {
     private void add(Method method, Flow flow, int index, Map<Start, Long> all) {
         Instruction instruction = flow.at(index);
         Map<Start, Long> here = new HashMap<>();
-        Stream.concat(sentBy(instruction), madeBy(instruction))
-                .forEach(what -> here.put(new Start(what, "", false), 1L));
+        startedBy(instruction).forEach(what -> here.put(new Start(what, "", false), 1L));
         List<Method> targets = makesAnother(flow, index) ? List.of() : code.targets(instruction, method, type, false);
-        targets.forEach(target -> of(target).forEach((start, count) -> here.merge(start, count, Long::sum)));
+        targets.stream()
+                .filter(leadingToWork::contains)
+                .forEach(target -> count(target).forEach((start, count) -> here.merge(start, count, Long::sum)));
         if (here.isEmpty()) {
             return;
         }
