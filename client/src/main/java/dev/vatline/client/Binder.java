@@ -27,7 +27,7 @@ final class Binder {
     private final WorkQueue intake;
     private final RefusedRequests refusals;
     private final IgnoredFailures ignored;
-    private final LastingIdentities identities = new LastingIdentities();
+    private final LastingIdentities<Long> identities = new LastingIdentities<>();
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
@@ -62,18 +62,22 @@ final class Binder {
         }
         if (draft.valueBytes() > mostValueBytes) {
             markUnseen(draft);
-            refuse(draft, ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes));
-            intake.finished(draft.sizeBytes());
+            refuseUnsent(draft, ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes));
             return true;
         }
         boolean usable = survey(draft);
         boolean bound = !usable || bindUsable(draft);
         if (!usable) {
-            refuse(draft, draft.once == null ? ClientFailures.USES_RELEASED : ClientFailures.USES_RELEASED.asUnknown());
-            intake.finished(draft.sizeBytes());
+            refuseUnsent(draft, ClientFailures.USES_RELEASED);
         }
         missing.clear();
         return bound;
+    }
+
+    /** Only the kernel can say that no earlier attempt with a key has run. */
+    private void refuseUnsent(Draft draft, Outcome.Failure failure) {
+        refuse(draft, draft.once == null ? failure : failure.asUnknown());
+        intake.finished(draft.sizeBytes());
     }
 
     /** As if it had been sent, so that the operator hears of its refusal if the program does not look. */

@@ -191,7 +191,8 @@ public final class Client implements Directory, AutoCloseable {
      * As {@link #together}, unless the session has already seen the key. Then the calls are skipped, and the result is
      * that of the first request. In a {@linkplain ClientOptions#named lasting session} this makes it safe for a restarted
      * process to send again whatever it is not sure of. If the first request had other targets, methods or arguments, the
-     * result fails with {@code KeyReused}.
+     * result fails with {@code KeyReused}. That is {@code UNKNOWN} if the two cannot be compared, as with another process's
+     * unpublished objects and undecided promises.
      *
      * <p>It returns at once, but the request is sent only when the promises from outside the block have settled. Later calls
      * that use or pass its targets or its result wait behind it, so those promises must not depend on them.

@@ -90,8 +90,8 @@ final class Draft implements Work {
     }
 
     /**
-     * The unsettled promises from outside a keyed block. The program's own count only as targets, since they all match in a
-     * fingerprint, and not if the block itself uses or passes their resolver.
+     * The unsettled promises from outside a keyed block. The program's own count only as targets, since it may decide
+     * them after the result, and not if the block itself uses or passes their resolver.
      */
     List<Held> awaitedPromises() {
         if (once == null) {
@@ -106,7 +106,7 @@ final class Draft implements Work {
                 inBlock.add(resolve.resolver.name());
             }
             for (Held held : step.mentions()) {
-                if (held.isOwn) {
+                if (held.own != null) {
                     inBlock.add(held.name());
                 } else {
                     used.add(held);

@@ -18,17 +18,17 @@ final class Fingerprinter {
     private static final long OWN = -2;
 
     private final Map<Held, Integer> stepsByResult;
-    private final LastingIdentities identities;
+    private final LastingIdentities<Long> identities;
     private long sum;
     private long own;
     private boolean isExact = true;
 
-    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities identities) {
+    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities) {
         this.identities = identities;
         this.stepsByResult = stepsByResult;
     }
 
-    static Fingerprint of(Draft draft, Held result, LastingIdentities identities) {
+    static Fingerprint of(Draft draft, Held result, LastingIdentities<Long> identities) {
         var print = new Fingerprinter(new HashMap<>(), identities);
         int index = 0;
         for (Draft.Step step : draft.steps) {
@@ -67,6 +67,7 @@ final class Fingerprinter {
 
     private void add(long place, ValueHash hash, List<Held> references) {
         sum += Fingerprint.term(place, hash.hash());
+        own += Fingerprint.term(place, hash.shape());
         hash.places().forEach(inner -> add(mix(place, inner.path()), inner, references));
     }
 
@@ -79,7 +80,16 @@ final class Fingerprinter {
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
         sum += Fingerprint.term(place, item.sum);
         isExact &= item.isExact;
-        own += Fingerprint.term(place, item.own);
+        own += item.own == 0 ? 0 : Fingerprint.term(place, item.own);
+    }
+
+    /** An object counts as the alias that it had at first, and a resolver as its own. No other process has those. */
+    private long identityOfOwn(Held held) {
+        if (held.own != null && Names.isPromise(held.name())) {
+            return held.own.identityOf(held);
+        }
+        ExportedObject.Target target = held.export == null ? null : held.export.target;
+        return target == null ? held.name() : identities.of(target.object(), held.name());
     }
 
     private static boolean mayBeLane(Held held) {
@@ -95,9 +105,9 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
             sum += Fingerprint.term(place, HOST);
-        } else if (held.export == null ? held.isOwn : held.export.lastingName == Names.NONE) {
+        } else if (held.export == null ? held.own != null : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
-            own += Fingerprint.term(place, identities.of(held));
+            own += Fingerprint.term(place, identityOfOwn(held));
         } else if (outcome == null && lookup != null && lookup.isLane()) {
             sum += Fingerprint.term(place, lookup.identityOfLane());
             // Another attempt may have had the lane from a vat, and so not have known its names.
@@ -110,6 +120,9 @@ final class Fingerprinter {
             add(place, held.inside.getFirst());
         } else {
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));
+            if (outcome instanceof Outcome.Data(Value value)) {
+                own += Fingerprint.term(place, new ValueHash(value, false).shape());
+            }
             // Another process has other names for the promises in a value, and for its own objects.
             isExact &= outcome instanceof Outcome.Data
                     && held.inside.stream()

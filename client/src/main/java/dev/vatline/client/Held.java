@@ -71,14 +71,12 @@ final class Held implements NameHandle {
     /** Whether it is a result that an idempotency key keeps for later attempts. */
     boolean isKeyed;
 
-    /** Whether it is a promise or a resolver that the program made itself. */
-    boolean isOwn;
+    /** For a promise or a resolver that the program made itself. */
+    @Nullable
+    OwnPromise own;
 
     /** Whether it is the resolver that a completion stage decides, whenever that completes. */
     boolean isOfStage;
-
-    /** For a promise that follows a completion stage: a number that all promises of that stage share. */
-    long stageIdentity = Names.NONE;
 
     /** For such a promise: what its stage failed with. Set before the outcome. */
     volatile @Nullable Throwable stageError;

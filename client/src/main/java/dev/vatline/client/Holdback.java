@@ -69,6 +69,9 @@ final class Holdback {
     }
 
     void offer(Work work) {
+        if (work instanceof Draft draft) {
+            OwnPromise.noteDecisions(draft);
+        }
         List<Held> promises = work instanceof Draft draft ? draft.awaitedPromises() : List.of();
         if (all.isEmpty() && promises.isEmpty()) {
             next.accept(work);

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import dev.vatline.base.Names;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -9,10 +8,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A number for each of the client's objects that lasts as long as the object does, and does not keep it alive. Its alias
+ * An identity for each of the client's objects that lasts as long as the object does, and does not keep it alive. Its alias
  * lasts only while the cluster or a handle refers to it. Any thread can use this.
  */
-final class LastingIdentities {
+final class LastingIdentities<T> {
     private static final class Key extends WeakReference<Object> {
         private final int hash;
 
@@ -34,22 +33,13 @@ final class LastingIdentities {
     }
 
     private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
-    private final Map<Reference<?>, Long> numbers = new HashMap<>();
+    private final Map<Reference<?>, T> identities = new HashMap<>();
 
-    /** For an object, the alias that it had when this was first asked. */
-    long of(Held own) {
-        if (own.stageIdentity != Names.NONE) {
-            return own.stageIdentity;
-        }
-        ExportedObject.Target target = own.export == null ? null : own.export.target;
-        return target == null ? own.name() : of(target.object(), own.name());
-    }
-
-    /** The number that an object was first offered. */
-    synchronized long of(Object object, long offered) {
+    /** The identity that an object was first offered. */
+    synchronized T of(Object object, T offered) {
         for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
-            numbers.remove(gone);
+            identities.remove(gone);
         }
-        return numbers.computeIfAbsent(new Key(object, collected), _ -> offered);
+        return identities.computeIfAbsent(new Key(object, collected), _ -> offered);
     }
 }

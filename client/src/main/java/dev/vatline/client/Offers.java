@@ -16,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class Offers {
     /** Each earlier process may have left an object one more label. This many fit in a request, however long they are. */
     private static final int REQUEST_LABELS = 256;
 
-    private final LastingIdentities stages = new LastingIdentities();
+    private final LastingIdentities<AtomicLong> stages = new LastingIdentities<>();
     private final Incarnation session;
     private final ClientScope scope;
     private final ProgramWaits waits;
@@ -64,10 +65,14 @@ final class Offers {
     }
 
     <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type) {
+        return newPromise(type, new AtomicLong(Names.NONE));
+    }
+
+    private <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type, AtomicLong identity) {
         Held promise = scope.holdings.make(Names.Kind.PROMISE);
         Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
-        promise.isOwn = true;
-        resolver.isOwn = true;
+        promise.own = new OwnPromise(identity);
+        resolver.own = promise.own;
         promise.resolverName = resolver.name();
         Deferred<T> deferred = References.deferred(promise, resolver, type);
         if (scope.caller().block == null) {
@@ -78,11 +83,10 @@ final class Offers {
     }
 
     <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
-        Deferred<T> deferred = newPromise(null);
+        Deferred<T> deferred = newPromise(null, stages.of(stage, new AtomicLong(Names.NONE)));
         CompletableFuture<Void> decided = new CompletableFuture<>();
         Held promise = scope.own(Objects.requireNonNull(References.handleOf(deferred.promise())));
         promise.decided = decided;
-        promise.stageIdentity = stages.of(stage, promise.name());
         Held resolver = scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())));
         resolver.isOfStage = true;
         Runnable finish = () -> {

@@ -7,8 +7,10 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A hash of what a value means, for a {@link Fingerprint}. The order of fields, of a map's entries and of a set's items
@@ -39,10 +41,19 @@ public final class ValueHash {
 
     private static final long CONSTRUCTION = mix(5, Fingerprint.hash("construction".getBytes(UTF_8)));
 
+    /** As in Java. */
+    private static final int MOST_ARGUMENTS = 255;
+
     private final CborReader in;
     private final List<Place> places = new ArrayList<>();
     private final boolean isForHost;
     private final long hash;
+
+    /** Each kind of item that it has, with its {@link #position}. */
+    private final Set<Long> kinds = new HashSet<>();
+
+    /** A hash of the argument and the components that lead to the current item. A collection's items share it. */
+    private long position;
 
     /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
     public ValueHash(Value value, boolean isForHost) {
@@ -55,11 +66,29 @@ public final class ValueHash {
         return hash;
     }
 
+    /**
+     * A hash of all that an upgrade can change in how the same request is written: the number of arguments, records' forms and
+     * components, and the kinds of numbers and collections. Only values of one shape are sure to differ if their hashes do.
+     */
+    public long shape() {
+        return kinds.stream().mapToLong(Long::longValue).sum();
+    }
+
     public List<Place> places() {
         return places;
     }
 
     private long item(ItemKind token) {
+        long outer = position;
+        long variant = token == ItemKind.FRACTION && in.number() instanceof Float ? 1 : 0;
+        position = mix(mix(outer, token.name().hashCode() + variant), in.tag());
+        kinds.add(position);
+        long content = content(token, outer == 0);
+        position = outer;
+        return content;
+    }
+
+    private long content(ItemKind token, boolean isOutermost) {
         return switch (token) {
             case NULL, SETTLED_NULL, END -> mix(1, 0);
             case BOOLEAN -> mix(2, in.longValue());
@@ -76,14 +105,17 @@ public final class ValueHash {
                 places.add(new Place((int) in.longValue(), 1, List.of()));
                 yield mix(7, 0);
             }
-            case LIST -> mix(8, in.isUnordered() ? set() : list());
+            case LIST -> mix(8, in.isUnordered() ? set() : list(isOutermost));
             case FIELDS -> mix(9, fields());
         };
     }
 
-    private long list() {
+    /** A message is a list of its method and its arguments. */
+    private long list(boolean isOutermost) {
         long sum = 0;
+        long list = position;
         for (int index = 0; in.next() != ItemKind.END; index++) {
+            position = isOutermost ? mix(list, Math.min(index, MOST_ARGUMENTS)) : list;
             sum += part(index);
         }
         return sum;
@@ -91,8 +123,11 @@ public final class ValueHash {
 
     private long fields() {
         long sum = 0;
+        long fields = position;
+        boolean isMap = in.isCounted();
         while (in.next() != ItemKind.END) {
-            long name = item(in.token());
+            long name = content(in.token(), false);
+            position = isMap ? fields : mix(fields, name);
             in.next();
             sum += isForHost && name == CONSTRUCTION ? packed() : part(name);
         }
@@ -111,6 +146,7 @@ public final class ValueHash {
         }
         in.next();
         inner.places.forEach(place -> places.add(place.among(references)));
+        kinds.add(mix(position, inner.shape()));
         return inner.hash;
     }
 

@@ -26,8 +26,8 @@ public final class IdempotencyKeys {
     static final Outcome.Failure MAYBE_REUSED = new Outcome.Failure(
             Outcome.Certainty.UNKNOWN,
             "KeyReused",
-            "this key was used, perhaps for this very request: a promise in one of the two cannot be compared,"
-                    + " or an earlier release saved the key",
+            "this key was used, perhaps for this very request: the two cannot be compared, because of a promise, an"
+                    + " unpublished object or the types of their values, or because an earlier release saved the key",
             "kernel");
 
     private final LongFunction<KeySweep> sweeps;
@@ -81,11 +81,10 @@ public final class IdempotencyKeys {
         if (!first.isWaiting()) {
             begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
         }
-        Fingerprint later = once.fingerprint();
-        Fingerprint earlier = first.fingerprint() == null ? later : first.fingerprint();
-        boolean hasOtherOwn = first.incarnation() == session.incarnation && earlier.own() != later.own();
-        if (hasOtherOwn || earlier.hash() != later.hash()) {
-            return earlier.isExact() && later.isExact() ? REUSED : MAYBE_REUSED;
+        Fingerprint earlier = first.fingerprint() == null ? once.fingerprint() : first.fingerprint();
+        Fingerprint.Match match = earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
+        if (match != Fingerprint.Match.SAME) {
+            return match == Fingerprint.Match.OTHER ? REUSED : MAYBE_REUSED;
         }
         if (first.promise() == Names.NONE) {
             sending.makeSettled(session.id, once.result(), first.result());

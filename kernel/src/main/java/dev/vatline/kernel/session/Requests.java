@@ -162,7 +162,8 @@ public final class Requests {
         }
         if (hasOneWayCall) {
             // It has no result to fail, and its client may never ask whether it was saved.
-            protocol.replies.fail(Reply.NONE, breach.asNotRun());
+            boolean mayHaveRun = request.once() != null && breach.certainty() == Outcome.Certainty.UNKNOWN;
+            protocol.replies.fail(Reply.NONE, mayHaveRun ? breach : breach.asNotRun());
         }
     }
 

@@ -151,19 +151,21 @@ class OnceTest extends ClientTestBase {
     }
 
     @Test
-    void theNextProcessBringsItsOwnObjectsAndPromises() {
+    void theNextProcessCannotCompareItsUnpublishedObjectsAndUndecidedPromises() {
         client.await(client.once("object", () -> find("ann").listen(Promise::of)));
         client.await(client.once(
                 "promise", () -> find("ann").wrap(client.<Long>newPromise().promise())));
 
         client = process.restart();
 
-        assertThat(client.await(client.once("object", () -> find("ann").listen(Promise::of))))
-                .isFalse();
-        assertThat(client.await(client.once(
+        assertFails(
+                () -> client.await(client.once("object", () -> find("ann").listen(Promise::of))), UNKNOWN, "KeyReused");
+        assertFails(
+                () -> client.await(client.once(
                         "promise",
-                        () -> find("ann").wrap(client.<Long>newPromise().promise()))))
-                .hasSize(1);
+                        () -> find("ann").wrap(client.<Long>newPromise().promise()))),
+                UNKNOWN,
+                "KeyReused");
     }
 
     @ParameterizedTest

@@ -12,11 +12,29 @@ import java.util.Arrays;
  * arithmetic can change.
  *
  * @param hash a sum, with a term for each of its values and references
- * @param own the same for which of the client's own objects and promises it mentions. They end with their process, so this
- *     tells apart only the requests of one incarnation.
+ * @param own the same for what may differ when another process sends the same request: the shapes of its values, which an
+ *     upgrade changes, and the client's own objects and promises. A decided promise counts as its outcome, and the others as
+ *     numbers that no other process has. Before 0.5.0 it had no shapes or outcomes, and so was zero for most requests.
  * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
  */
 public record Fingerprint(long hash, long own, boolean isExact) {
+    /** How a request compares with the first that had its key. */
+    public enum Match {
+        SAME,
+        OTHER,
+        UNSURE
+    }
+
+    public Match compare(Fingerprint later, boolean isOfSameProcess) {
+        boolean areAlike = own == later.own;
+        boolean lacksShapes = !isOfSameProcess && (own == 0 || later.own == 0);
+        if (hash == later.hash && (areAlike || lacksShapes)) {
+            return Match.SAME;
+        }
+        boolean areComparable = isOfSameProcess || (areAlike && !lacksShapes);
+        return areComparable && isExact && later.isExact ? Match.OTHER : Match.UNSURE;
+    }
+
     /** What a thing with this identity adds to a sum, at a place. */
     public static long term(long place, long identity) {
         return place * mix(1, identity);

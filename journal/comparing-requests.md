@@ -1,0 +1,36 @@
+# Comparing two processes' keyed requests
+
+## The problem
+
+A repeat has three possible answers: it is the same request, it is another, or nobody can tell. The kernel guessed in two places. It took a client's own promises and objects for [equal](bugs/own-promise-hid-another-request.md),
+and values that two versions of a jar had written for [different](bugs/upgraded-retry-said-not-run.md).
+
+## The design
+
+A fingerprint has two sums. `hash` is unchanged, so saved keys still match. `own` used to count only within one process. It now also has the shapes of the values and the outcomes of decided promises, and it counts between processes.
+
+| `hash` | `own` | Between processes |
+|---|---|---|
+| Equal | Equal | The first result |
+| Different | Equal | `NOT_RUN`, if both are exact |
+| Either | Different | `UNKNOWN` |
+| Equal | Zero in either, as 0.4.0 sends for plain values | The first result |
+| Different | Zero in either | `UNKNOWN` |
+
+No bytes change, so it needs no cluster version. A kernel of 0.4.0 still compares `own` within one process only, and there each promise keeps the identity that its first fingerprint gave it.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Hold a request until its own promises are decided | A program may decide one only after the result, and would wait for ever. |
+| Let the kernel compare when they settle | It would answer more true retries. But calls behind a waiting repeat [lost their order](keyed-requests.md) when the kernel did that. |
+| Compare unpublished objects by class | Two lambdas of one class can capture 200 and 999, or read them from a file. No client can tell those histories apart. |
+| Leave zero and empty components out of the hash | Bytes have no types. A missing component would equal both 0 and null, and so `Optional.of(0)` would equal `Optional.empty()`. |
+| `UNKNOWN` for every difference between processes | It is true, but a key that is reused for another amount deserves a plain refusal. |
+
+## Costs
+
+- After a restart, a true retry gets `UNKNOWN` if it passes an unpublished object, a resolver or an undecided promise, or if its types have changed.
+- So it does if only one of the two clients is of 0.4.0, and the request has a set of alike items with several references each. If either is, so does any promise of its own.
+- A shape is read from the bytes. Another request whose `Optional` or list is empty where the first one's was not gets `UNKNOWN`, where it got `NOT_RUN`.

@@ -1,0 +1,182 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Migration;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.values.References;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A later process gets a key's result only for the same request, and {@code NOT_RUN} only for another. */
+class OnceAcrossProcessesTest extends ClientTestBase {
+    enum Decided {
+        STAGE_BEFORE,
+        STAGE_IN_BLOCK,
+        RESOLVER_BEFORE,
+        AWAITED
+    }
+
+    record Money(long amount) {}
+
+    record WithFee(long amount, long fee) {}
+
+    record InCents(long amount) {
+        @Migration(from = 1)
+        static InCents of(Money old) {
+            return new InCents(old.amount() * 100);
+        }
+    }
+
+    interface Till extends Remote {
+        Promise<Integer> take(Set<Money> notes, float rate);
+
+        Promise<Integer> share(Promise<List<Desk>> payees);
+    }
+
+    static final class Drawer extends Durable<Void> implements Till {
+        private int count;
+
+        @Override
+        public Promise<Integer> take(Set<Money> notes, float rate) {
+            return Promise.of(++count);
+        }
+
+        @Override
+        public Promise<Integer> share(Promise<List<Desk>> payees) {
+            return Promise.of(++count);
+        }
+    }
+
+    private final SimulatedClient process = world.clientProcess("feed", "east", options -> options.named("feed"));
+    private Client client = process.client();
+
+    OnceAcrossProcessesTest() {
+        desk(client, "ann", WEST);
+        desk(client, "bob", WEST);
+        client.await(client.create("till", Till.class, Blueprint.of(Drawer.class)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDecidedPromiseCountsAsItsValue(Decided first) {
+        assertThat(echo(first, 200)).isEqualTo(200);
+
+        for (Decided later : Decided.values()) {
+            assertFails(() -> echo(later, 999), UNKNOWN, "KeyReused");
+            assertThat(echo(later, 200)).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void theReferencesInADecidedPromiseCount() {
+        assertThat(share("ann")).isOne();
+
+        assertFails(() -> share("bob"), UNKNOWN, "KeyReused");
+        assertThat(share("ann")).isOne();
+    }
+
+    @Test
+    void aPromiseThatIsDecidedLaterDoesNotGetTheResultOfAnotherValue() {
+        assertThat(echoLater(200).get()).isEqualTo(200);
+
+        assertFails(echoLater(999)::get, UNKNOWN, "KeyReused");
+        assertFails(() -> echo(Decided.STAGE_BEFORE, 999), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a key does not learn what a promise settles to after its request was sent",
+            withExceptions = AssertionError.class)
+    void aPromiseThatIsDecidedLaterGetsTheResultOfTheSameValue() {
+        var _ = echoLater(200);
+
+        assertThat(echoLater(200).failure()).isEmpty();
+    }
+
+    @Test
+    void oneProcessMayRepeatARequestAfterItsStageHasCompleted() {
+        var cents = new CompletableFuture<Long>();
+        var _ = client.once("key", () -> find("ann").echo(client.promise(cents)));
+        client.awaitSaved();
+        cents.complete(200L);
+
+        assertThat(client.await(client.once("key", () -> find("ann").echo(client.promise(cents)))))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aRequestThatAnUpgradedJarWritesOtherwiseIsNotSaidNotToHaveRun() {
+        Set<Money> five = Set.of(new Money(5));
+        assertThat(take(five, 0.1f)).isEqualTo(1L);
+
+        assertFails(() -> take(Set.of(new WithFee(5, 0)), 0.1f), UNKNOWN, "KeyReused");
+        assertFails(() -> take(Set.of(new InCents(500)), 0.1f), UNKNOWN, "KeyReused");
+        assertFails(() -> take(List.copyOf(five), 0.1f), UNKNOWN, "KeyReused");
+        assertFails(() -> take(five, (double) 0.1f), UNKNOWN, "KeyReused");
+        assertFails(() -> take(five, 0.1f, Optional.empty()), UNKNOWN, "KeyReused");
+        assertFails(() -> take(Set.of(new Money(6), new Money(7)), 0.1f), NOT_RUN, "KeyReused");
+        assertThat(take(five, 0.1f)).isEqualTo(1L);
+    }
+
+    @Test
+    void fiveCentsDoNotGetTheResultOfFiveEuros() {
+        var _ = take(Set.of(new Money(5)), 1f);
+
+        assertFails(() -> take(Set.of(new InCents(5)), 1f), UNKNOWN, "KeyReused");
+    }
+
+    private Object take(Object... arguments) {
+        client = process.restart();
+        return client.await(client.once(
+                "key", () -> References.call(client.lookup("till", Till.class), "take", List.of(arguments))));
+    }
+
+    private int share(String payee) {
+        client = process.restart();
+        var payees = CompletableFuture.completedFuture(List.of(client.await(find(payee))));
+        return client.await(
+                client.once("key", () -> client.lookup("till", Till.class).share(client.promise(payees))));
+    }
+
+    private long echo(Decided how, long cents) {
+        client = process.restart();
+        var stage = CompletableFuture.completedFuture(cents);
+        Deferred<Long> deferred = client.newPromise();
+        deferred.resolver().resolve(cents);
+        if (how == Decided.AWAITED) {
+            client.await(deferred.promise());
+        }
+        Promise<Long> before = how == Decided.STAGE_BEFORE ? client.promise(stage) : deferred.promise();
+        return client.await(client.once(
+                "key", () -> find("ann").echo(how == Decided.STAGE_IN_BLOCK ? client.promise(stage) : before)));
+    }
+
+    private Promise<Long> echoLater(long cents) {
+        client = process.restart();
+        var stage = new CompletableFuture<Long>();
+        Promise<Long> result = client.once("key", () -> find("ann").echo(client.promise(stage)));
+        world.settle();
+        stage.complete(cents);
+        world.runUntil(result::isSettled);
+        return result;
+    }
+
+    private Desk find(String name) {
+        return client.lookup(name, Desk.class);
+    }
+}
