@@ -33,8 +33,8 @@ test("an error keeps its class, its properties and its causes", async (t) => {
 
 test("the class survives with no properties, and beside a type of its own", async (t) => {
   assert.ok((await thrown(t, new SyntaxError("bare"))) instanceof SyntaxError);
-  const typed = await thrown(t, Object.assign(new URIError("typed"), { type: "system" }));
-  assert.deepEqual([typed.name, typed.type], ["URIError", "system"]);
+  const typed = await thrown(t, Object.assign(new URIError("typed"), { type: "system", origin: "dns" }));
+  assert.deepEqual([typed.name, typed.type, typed.ownType, typed.ownOrigin], ["URIError", "URIError", "system", "dns"]);
   const several = await thrown(t, new AggregateError([new EvalError("one")], "all"));
   assert.ok(several instanceof AggregateError && several.errors[0] instanceof EvalError);
 });
@@ -100,4 +100,27 @@ test("a failed promise fails the value that holds it, but each other part can be
   assert.match((await failure(page[1].item)).message, /no funds/);
   assert.deepEqual(await page[2], { position: 3, item: "play-1" });
   assert.equal(await page[3], null);
+});
+
+test("a failure that is data keeps its certainty, and one that is thrown has run", async (t) => {
+  const vats = session(t);
+  const refusal = await failure(vats.lookup("play-1").noSuchMethod());
+
+  const [echoed] = await vats.lookup("play-1").echo([refusal]);
+
+  assert.deepEqual([echoed.type, echoed.certainty], ["UnknownMethod", "NOT_RUN"]);
+  assert.equal((await thrown(t, refusal)).certainty, "THREW");
+});
+
+test("a call fails if its target turns out to be plain data while it waits for an argument", async (t) => {
+  const vats = session(t);
+  const [play, other] = await Promise.all([vats.lookup("play-1").fresh(), vats.lookup("play-1").fresh()]);
+  const added = play.echo(null).add(other.held());
+  await play.name();
+  other.settle(1);
+
+  const error = await failure(added);
+
+  assert.deepEqual([error.type, error.certainty], ["NotCallable", "NOT_RUN"]);
+  assert.equal(await play.name(), "play-1");
 });

@@ -17,6 +17,14 @@ test("results that are never awaited are forgotten, and references are not", asy
   assert.equal((await last).length, 3);
 });
 
+test("plain results that were passed as promises are forgotten too", async (t) => {
+  const vats = session(t);
+  const play = await vats.lookup("play-0").fresh();
+  for (const _ of range(80)) {
+    assert.equal(await play.length(vats.promise(play.bytes(1 << 20))), 1 << 20);
+  }
+});
+
 test("results wait in the cluster for a caller who is slow to read", async (t) => {
   const socket = openSocket();
   const play = await session(t, socket).lookup("play-0").fresh();

@@ -44,7 +44,7 @@ final class Conversation {
         this.share = share;
         outlet = new Outlet(transport);
         slots = new ConversationSlots(relay, loop, share, this::moved);
-        dispatcher = new Dispatcher(relay, loop, slots, share, this::moved);
+        dispatcher = new Dispatcher(relay, loop, slots, share, this::moved, this::abort);
         guests = new Guests(relay, loop, slots, dispatcher, outlet, share, transport.isTwoWay());
         calls = new Calls(relay, slots, guests, dispatcher, trace);
         limit = new CallLimit(slots, dispatcher, guests, share);

@@ -130,6 +130,16 @@ final class ConversationSlots {
 
     void write(Slot slot, Expression expression) {
         decide(slot, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+        if (slot.uses == 0) {
+            return;
+        }
+        for (Slot part : expression.mentioned()) {
+            if (!part.isPlain) {
+                part.doubters = part.doubters == null ? LinkedHashSet.newLinkedHashSet(1) : part.doubters;
+                slot.doubts += part.doubters.add(slot) ? 1 : 0;
+            }
+        }
+        mayForget(slot);
     }
 
     void fail(Slot slot, Failure failure) {
@@ -162,10 +172,22 @@ final class ConversationSlots {
         }
     }
 
-    void mayForget(Slot slot) {
-        boolean isPlain = slot.state instanceof Slot.Copied || slot.state instanceof Slot.Failed;
-        if (isPlain && slot.id != 0 && !pulled.contains(slot)) {
-            forgettable.add(slot);
+    /** Lets a slot be forgotten if it is plain, and with it those that were written from plain slots alone. */
+    void mayForget(Slot first) {
+        ArrayDeque<Slot> rest = new ArrayDeque<>(1);
+        for (Slot slot = first; slot != null; slot = rest.poll()) {
+            slot.isPlain =
+                    slot.doubts == 0 && !(slot.state instanceof Slot.Undecided || slot.state instanceof Slot.Holding);
+            if (slot.isPlain && slot.id != 0 && !pulled.contains(slot)) {
+                forgettable.add(slot);
+            }
+            if (slot.isPlain && slot.doubters != null) {
+                for (Slot written : slot.doubters) {
+                    written.doubts--;
+                    rest.add(written);
+                }
+                slot.doubters = null;
+            }
         }
     }
 
@@ -254,6 +276,13 @@ final class ConversationSlots {
         switch (state) {
             case Slot.Holding(NameHandle handle) -> relay.drop(handle);
             case Slot.Failed(Failure failure) when slot.isUnseen && slot.broken == null -> listUnsent(failure);
+            case Slot.Written written -> {
+                for (Slot part : written.mentioned()) {
+                    if (part.doubters != null) {
+                        part.doubters.remove(slot);
+                    }
+                }
+            }
             default -> {}
         }
         return state instanceof Slot.Written written ? written.mentioned() : List.of();

@@ -1,6 +1,7 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
+import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.session.Unfolding;
@@ -75,6 +76,7 @@ final class Dispatcher {
     private final ConversationSlots slots;
     private final CallerMemory.Share share;
     private final Runnable changed;
+    private final Consumer<Failure> broke;
     private final SequencedSet<Step> waiting = new LinkedHashSet<>();
     private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
     private long waitingBytes;
@@ -82,8 +84,18 @@ final class Dispatcher {
     private boolean stopsAtRefusal;
     private boolean hasStopped;
 
-    /** @param changed hears that waiting calls have gone */
-    Dispatcher(Relay relay, Loop loop, ConversationSlots slots, CallerMemory.Share share, Runnable changed) {
+    /**
+     * @param changed hears that waiting calls have gone
+     * @param broke hears of a fault after which they never would
+     */
+    Dispatcher(
+            Relay relay,
+            Loop loop,
+            ConversationSlots slots,
+            CallerMemory.Share share,
+            Runnable changed,
+            Consumer<Failure> broke) {
+        this.broke = broke;
         this.relay = relay;
         this.loop = loop;
         this.slots = slots;
@@ -150,7 +162,16 @@ final class Dispatcher {
     private void schedule() {
         if (!isScheduled) {
             isScheduled = true;
-            loop.execute(this::scan);
+            loop.execute(this::scanOrBreak);
+        }
+    }
+
+    private void scanOrBreak() {
+        try {
+            scan();
+        } catch (RuntimeException fault) {
+            broke.accept(Problems.unknown("ConnectionCut", "the gateway has a fault, which its node has logged"));
+            throw fault;
         }
     }
 
@@ -213,6 +234,11 @@ final class Dispatcher {
 
     /** A target is looked for in every scan: a later call must never find it before an earlier one has. */
     private void evaluate(Step step) {
+        NameHandle found = References.handleOf(step.target);
+        if (found != null && Names.isPromise(found.name()) && relay.peek(found) instanceof Outcome.Data) {
+            // Its slot drops the handle of a plain result.
+            step.target = null;
+        }
         if (!step.hasTarget) {
             var evaluation = new Evaluation(relay, true);
             step.target = evaluation.target(Objects.requireNonNull(step.targetPath));

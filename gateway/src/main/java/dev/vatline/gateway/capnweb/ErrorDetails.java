@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param name of its class
  */
 record ErrorDetails(String name, Map<Object, @Nullable Object> properties) {
-    /** A failure has these itself. */
-    private static final Set<String> OWN = Set.of("type", "certainty", "origin");
+    /** A failure has these itself, so any other error's are kept under another name. */
+    private static final Map<Object, Object> OWN =
+            Map.of("type", "ownType", "certainty", "ownCertainty", "origin", "ownOrigin");
 
     private static final int MOST_DEPTH = 16;
     private static final String BASE64 = "[A-Za-z0-9+/]*+={0,2}";
@@ -31,15 +31,25 @@ record ErrorDetails(String name, Map<Object, @Nullable Object> properties) {
     static String write(String type, String name, Map<?, ?> properties) {
         Map<Object, @Nullable Object> kept = new LinkedHashMap<>();
         int room = Outcomes.DETAILS_CHARS - json(name, Map.of()).length();
+        boolean isFailure = certaintyIn(properties) != null;
         for (Map.Entry<Object, @Nullable Object> property : data(properties, 0).entrySet()) {
-            int chars = JsonValues.write(Arrays.asList(property.getKey(), property.getValue()))
-                    .length();
-            if (!OWN.contains(property.getKey().toString()) && chars <= room) {
-                kept.put(property.getKey(), property.getValue());
+            Object key = OWN.getOrDefault(property.getKey(), property.getKey());
+            int chars =
+                    JsonValues.write(Arrays.asList(key, property.getValue())).length();
+            if (!(isFailure && OWN.containsKey(property.getKey())) && chars <= room) {
+                kept.put(key, property.getValue());
                 room -= chars;
             }
         }
         return kept.isEmpty() && (name.equals(type) || name.equals("Error")) ? "" : json(name, kept);
+    }
+
+    /** Null unless the error is a failure that JavaScript was given. */
+    static Failure.@Nullable Certainty certaintyIn(Map<?, ?> properties) {
+        return Arrays.stream(Failure.Certainty.values())
+                .filter(certainty -> certainty.name().equals(properties.get("certainty")))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Details that are not of this form count as none. */

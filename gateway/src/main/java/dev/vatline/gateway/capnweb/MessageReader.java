@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -184,21 +185,19 @@ final class MessageReader {
         return decoded;
     }
 
-    /** A failure that JavaScript throws on is still the same one. Its other properties become details, if they are data. */
+    /** A failure that JavaScript sends back is still the same one. Its other properties become details, if they are data. */
     private Failure error(List<?> form) {
         Map<?, ?> properties = ErrorDetails.propertiesOf(form);
         discard(properties);
         String message = form.size() > 2 ? describe(form.get(2)) : "";
         String name = form.size() > 1 && form.get(1) instanceof String given ? given : "Error";
-        String type = properties.get("type") instanceof String own ? own : name;
-        boolean isUnknown = Failure.Certainty.UNKNOWN.name().equals(properties.get("certainty"));
+        Failure.Certainty certainty = ErrorDetails.certaintyIn(properties);
+        String type = certainty != null && properties.get("type") instanceof String own ? own : name;
         return new Failure(
-                isUnknown ? Failure.Certainty.UNKNOWN : Failure.Certainty.THREW,
+                Objects.requireNonNullElse(certainty, Failure.Certainty.THREW),
                 type,
                 message,
-                properties.containsKey("certainty") && properties.get("origin") instanceof String origin
-                        ? origin
-                        : "JavaScript",
+                certainty != null && properties.get("origin") instanceof String origin ? origin : "JavaScript",
                 ErrorDetails.write(type, name, properties));
     }
 

@@ -5,6 +5,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one of Cap'n Web's ids stands for. It is counted: by the table, and by each waiting call that mentions it. */
@@ -51,6 +52,16 @@ final class Slot {
 
     /** Its id while it is in the table of results, or zero. */
     long id;
+
+    /** Whether it is known that it will never lead to a reference. */
+    boolean isPlain;
+
+    /** If it is {@link Written}, how many of the slots that it mentions are not plain. */
+    int doubts;
+
+    /** The written slots that count it among their doubts. */
+    @Nullable
+    Set<Slot> doubters;
 
     private @Nullable List<Runnable> waiting;
 
