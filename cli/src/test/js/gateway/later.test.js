@@ -42,6 +42,19 @@ test("a caller leaves once its call is saved, and reads the outcome from another
   assert.deepEqual(await (await keyedPost(key, call)).json(), { result: "paid" });
 });
 
+test("a key is found at its location, and by its text", async () => {
+  const inUtf8 = Buffer.from("crème-€").toString("latin1");
+  for (const key of ["café-17", "é".repeat(255), inUtf8, ".", ".."]) {
+    const accepted = await start(key, { vat: "play-1", method: "echo", arguments: [key] });
+    const text = key === inUtf8 ? "crème-€" : key;
+    const paths = [String(accepted.headers.get("location")), `call/?key=${encodeURIComponent(text)}`];
+    for (const path of key.startsWith(".") ? paths : [...paths, `call/${encodeURIComponent(text)}`]) {
+      assert.deepEqual(await outcome(path), { status: 200, result: key }, path);
+    }
+  }
+  assert.equal((await look(`call/${encodeURIComponent("café-18")}`)).status, 404);
+});
+
 test("a failure is read as its POST would have shown it", async () => {
   for (const [key, call] of Object.entries({
     "later-refused": { vat: "play-0", method: "refuse", arguments: ["no"] },

@@ -9,8 +9,8 @@ async function add(length) {
   return `${response.status} ${result ?? `${error.type} ${error.certainty}`}`;
 }
 
-test("a keyed POST that is too large is not asked for again, and has not run unless its key was used", async () => {
-  assert.equal(await add(9_000_000), "422 TooLarge NOT_RUN");
+test("a keyed POST that is too large is not asked for again, and speaks for no other attempt", async () => {
+  assert.equal(await add(9_000_000), "413 TooLarge UNKNOWN");
   assert.equal(await add(1), "200 1");
   assert.equal(await add(9_000_000), "410 TooLarge UNKNOWN");
 });

@@ -11,7 +11,7 @@ async function add(length) {
 }
 
 test("a POST that is larger than the node would read is refused, and ends no session", async () => {
-  assert.equal(await add(9_000_000), "422 TooLarge NOT_RUN");
+  assert.equal(await add(9_000_000), "413 TooLarge UNKNOWN");
   assert.equal(await add(1), "200 1");
 });
 

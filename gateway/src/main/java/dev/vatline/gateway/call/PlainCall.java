@@ -64,7 +64,7 @@ public final class PlainCall {
     private final Relay relay;
     private final Body body;
     private final @Nullable Trace trace;
-    private final @Nullable String key;
+    private @Nullable String key;
 
     private PlainCall(Request request, WebSessions sessions, @Nullable String key) {
         this.key = key;
@@ -86,26 +86,41 @@ public final class PlainCall {
                     : new PlainCall(request, sessions, key).start(!RequestKeys.prefersNotToWait(request));
         });
         routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> {
-            String key = RequestKeys.inPath(request);
-            return new PlainCall(request, sessions, key).look(key);
+            List<String> keys = RequestKeys.inAddress(request);
+            return new PlainCall(request, sessions, keys.getFirst()).look(keys);
         });
     }
 
-    private CompletionStage<HttpReply> look(String once) {
-        call.whenThereIsRoom(() -> {
-            Promise<Optional<FrontDesk.Keyed>> keyed =
-                    call.hold(relay.frontDesk().resultsOfKey(once));
-            call.whenSettled(keyed, () -> {
-                if (keyed.succeeded()) {
-                    keyed.get()
-                            .map(Promise::of)
-                            .ifPresentOrElse(this::answer, () -> call.reply().complete(SAVED));
-                } else {
-                    answer(Promise.failed(keyed.failure().orElseThrow()));
-                }
-            });
-        });
+    private CompletionStage<HttpReply> look(List<String> keys) {
+        call.whenThereIsRoom(() -> answerFirstFound(
+                keys,
+                keys.stream()
+                        .map(each -> call.hold(relay.frontDesk().resultsOfKey(each)))
+                        .toList()));
         return call.reply();
+    }
+
+    /** It says {@code NoSuchKey} only if that is true of every key. */
+    private void answerFirstFound(List<String> keys, List<Promise<Optional<FrontDesk.Keyed>>> answers) {
+        for (Promise<?> answer : answers) {
+            if (!answer.isSettled()) {
+                call.whenSettled(answer, () -> answerFirstFound(keys, answers));
+                return;
+            }
+        }
+        List<Boolean> areMissing = answers.stream()
+                .map(answer -> answer.failure().map(Failure::type).equals(Optional.of("NoSuchKey")))
+                .toList();
+        int index = Math.max(0, areMissing.indexOf(false));
+        key = keys.get(index);
+        Promise<Optional<FrontDesk.Keyed>> keyed = answers.get(index);
+        if (keyed.succeeded()) {
+            keyed.get()
+                    .map(Promise::of)
+                    .ifPresentOrElse(this::answer, () -> call.reply().complete(SAVED));
+        } else {
+            answer(Promise.failed(keyed.failure().orElseThrow()));
+        }
     }
 
     private void acknowledge(String once, Promise<FrontDesk.Keyed> keyed) {
@@ -193,16 +208,14 @@ public final class PlainCall {
     }
 
     /**
-     * Sending it again would not help. But what is too large may be an earlier attempt's result, or that attempt may have
-     * met a node with a higher limit.
+     * Sending it again would not help. But what is too large may be an earlier attempt's result. That attempt may also have had
+     * a larger node, and may still be on its way to the key's shard.
      */
     private static HttpReply showTooLarge(Failure failure, Promise<Boolean> isUsed) {
         if (isUsed.failure().isPresent()) {
             return showKeyFailure(failure);
         }
-        return isUsed.get()
-                ? show(410, Chain.with(Certainty.UNKNOWN, failure))
-                : show(Chain.with(Certainty.NOT_RUN, failure));
+        return show(isUsed.get() ? 410 : 413, Chain.with(Certainty.UNKNOWN, failure));
     }
 
     /** What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run. */

@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Idempotency keys as HTTP has them: in a POST's header, and in the address at which its outcome can be read. */
@@ -27,28 +28,55 @@ final class RequestKeys {
         return headers.isEmpty() ? null : checked(headers.getFirst().replaceFirst("^\"(.*)\"$", "$1"));
     }
 
-    /** A header has one character for each byte, so the path is read in the same way. */
-    static String inPath(Request request) {
-        return checked(new QueryStringDecoder(request.target().rawPath(), StandardCharsets.ISO_8859_1)
-                .path()
-                .substring(OUTCOMES.length()));
+    /**
+     * The keys that an address can stand for, in the order to look for them. A header has one character for each byte, and curl
+     * sends the same bytes in both. JavaScript and Java send a header in Latin-1, and an address in UTF-8.
+     */
+    static List<String> inAddress(Request request) {
+        List<String> keys = Stream.of(StandardCharsets.ISO_8859_1, StandardCharsets.UTF_8)
+                .map(charset ->
+                        inAddress(new QueryStringDecoder(request.target().uri(), charset)))
+                .filter(key ->
+                        fits(key) && StandardCharsets.ISO_8859_1.newEncoder().canEncode(key))
+                .distinct()
+                .toList();
+        if (keys.isEmpty()) {
+            throw wrongLength();
+        }
+        return keys;
+    }
+
+    private static String inAddress(QueryStringDecoder address) {
+        String inPath = address.path().substring(OUTCOMES.length());
+        return inPath.isEmpty()
+                ? address.parameters().getOrDefault("key", List.of("")).getFirst()
+                : inPath;
     }
 
     static boolean prefersNotToWait(Request request) {
         return request.head().headers().getAll("prefer").stream().anyMatch(RESPOND_ASYNC.asPredicate());
     }
 
-    /** Relative to the POST's address, so that it also holds behind a proxy. */
+    /** Relative to the POST's address, so that it also holds behind a proxy. No path can end in a dot or two. */
     static String locationOf(String key) {
         return OUTCOMES.substring(1)
+                + (key.equals(".") || key.equals("..") ? "?key=" : "")
                 + URLEncoder.encode(key, StandardCharsets.ISO_8859_1).replace("+", "%20");
     }
 
     private static String checked(String key) {
-        if (key.isEmpty() || key.length() > KeyedCalls.KEY_CHARS) {
-            throw new Rejection(
-                    400, "BadRequest", "an Idempotency-Key must have 1 to " + KeyedCalls.KEY_CHARS + " characters");
+        if (!fits(key)) {
+            throw wrongLength();
         }
         return key;
+    }
+
+    private static boolean fits(String key) {
+        return !key.isEmpty() && key.length() <= KeyedCalls.KEY_CHARS;
+    }
+
+    private static Rejection wrongLength() {
+        return new Rejection(
+                400, "BadRequest", "an Idempotency-Key must have 1 to " + KeyedCalls.KEY_CHARS + " characters");
     }
 }
