@@ -29,6 +29,10 @@ final class Cbor {
     static final int FALSE = 0xF4;
     static final int TRUE = 0xF5;
     static final int NULL = 0xF6;
+
+    /** Ends the list of shared places, which may follow a value. A reader that stops where the value ends gets copies. */
+    static final int SHARING_MARK = 0xF7;
+
     static final int FLOAT = 0xFA;
     static final int DOUBLE = 0xFB;
     static final int BREAK = 0xFF;

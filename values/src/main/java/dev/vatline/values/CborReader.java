@@ -86,7 +86,7 @@ final class CborReader {
         return isCollectionTag(tag());
     }
 
-    /** Whether the fields that have just started are a map's. */
+    /** Whether what has just started says its length. Fields that do are a map's. */
     boolean isCounted() {
         return token == ItemKind.FIELDS && remaining != UNTIL_BREAK;
     }
@@ -135,6 +135,28 @@ final class CborReader {
                 return;
             }
         }
+    }
+
+    /** A reader at the list of shared places, if one follows the whole value. A step has one more byte after its mark. */
+    @Nullable
+    CborReader atSharedPlaces() {
+        int mark = bytes.length - 1;
+        if (mark > 0 && bytes[mark] != (byte) Cbor.SHARING_MARK) {
+            mark--;
+        }
+        if (mark <= 0 || bytes[mark] != (byte) Cbor.SHARING_MARK) {
+            return null;
+        }
+        CborReader value = new CborReader(bytes);
+        value.next();
+        value.skip();
+        if (value.offset >= mark) {
+            return null;
+        }
+        CborReader places = new CborReader(bytes);
+        places.offset = value.offset;
+        places.next();
+        return places;
     }
 
     boolean fitsLong() {

@@ -98,7 +98,7 @@ public final class ConvertedShape implements Shape {
         Object again = restore(written);
         if (!(hasEquals
                 ? again.equals(value) && keeps(written, save(again))
-                : RoundTrip.isSame(save(again), written))) {
+                : Parts.areSame(save(again), written))) {
             throw ValueException.unsupported(conversion.getClass().getSimpleName() + " would not restore this "
                     + describe() + " as it is: " + Values.quote(value.toString()));
         }

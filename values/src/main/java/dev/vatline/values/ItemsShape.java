@@ -1,5 +1,7 @@
 package dev.vatline.values;
 
+import java.util.Deque;
+import java.util.Queue;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,16 +34,23 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
                         || type.isAssignableFrom(LinkedList.class));
     }
 
+    /** Whether it is a queue of no particular class. */
+    boolean isAnyQueue() {
+        return type == Queue.class || type == Deque.class;
+    }
+
     @Override
+    @SuppressWarnings("JdkObsolete")
     public Object read(ValueReader in) {
         in.startList();
         int tag = in.cbor().tag();
+        boolean isLinked = !in.cbor().isCounted() && isAnyQueue();
         List<@Nullable Object> items = new ArrayList<>();
         while (in.nextItem()) {
             items.add(in.value(item));
         }
         try {
-            Object collection = collect(items, tag);
+            Object collection = isLinked ? new LinkedList<>(items) : collect(items, tag);
             if (collection instanceof Set<?> set && set.size() < items.size()) {
                 throw ValueException.wrongType("a " + describe() + " has an item twice");
             }

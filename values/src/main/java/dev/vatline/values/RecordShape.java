@@ -236,16 +236,11 @@ public final class RecordShape implements Shape {
         for (int i = 0; i < values.length; i++) {
             if (present[i]
                     && values[i] != null
-                    && differ(values[i], kept[i], in)
+                    && !Parts.areSame(values[i], kept[i])
                     && !Optional.empty().equals(values[i])) {
                 throw wouldChange(record.names().get(i), in);
             }
         }
-    }
-
-    /** By the test that its writer has passed. */
-    private static boolean differ(@Nullable Object written, @Nullable Object made, ValueReader in) {
-        return in.isSaved() ? !RoundTrip.isSame(written, made) : SentRecords.differ(written, made);
     }
 
     private ValueException wouldChange(String what, ValueReader in) {

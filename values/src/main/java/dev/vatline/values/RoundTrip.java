@@ -142,6 +142,7 @@ public final class RoundTrip {
             }
             case Shape.OptionalOf(Shape content) ->
                 check(((Optional<?>) as(Optional.class, value, shape)).orElse(null), content);
+            case ItemsShape items when items.type().isArray() && value instanceof Object[] -> items(value, items.item());
             case ItemsShape items -> items(as(items.type(), value, shape), items.item());
             case MapShape map -> entries((Map<?, ?>) as(map.type(), value, shape), map.key(), map.value());
             case Shape.PromiseOf(Shape content) -> {
@@ -188,13 +189,16 @@ public final class RoundTrip {
         if (type.isPlain()) {
             return;
         }
+        for (int i = 0; i < components.length; i++) {
+            components[i] = components[i] == null ? shapes.get(i).ofNull() : components[i];
+        }
         Snapshot before = Snapshot.of(components);
         @Nullable Object[] again = type.components(type.make(components));
         if (before.isOutdated()) {
             throw constructorWouldChange(shape.type(), "a collection");
         }
         for (int i = 0; i < components.length; i++) {
-            if (!isSame(components[i], again[i])) {
+            if (!Parts.areSame(components[i], again[i])) {
                 throw constructorWouldChange(shape.type(), type.names().get(i));
             }
         }
@@ -203,15 +207,6 @@ public final class RoundTrip {
     static ValueException constructorWouldChange(Class<?> record, String what) {
         return ValueException.unsupported("the constructor of " + record.getSimpleName() + " would change " + what
                 + " each time that it is read: convert it in a static method instead");
-    }
-
-    /** A constructor may copy its components, and a copy of a queue or an array is not equal to it. */
-    public static boolean isSame(@Nullable Object one, @Nullable Object other) {
-        return Objects.equals(one, other)
-                || Objects.deepEquals(one, other)
-                || (one instanceof Collection<?> items
-                        && other instanceof Collection<?> copies
-                        && Arrays.deepEquals(items.toArray(), copies.toArray()));
     }
 
     private static void requireNoRulesOfItsOwn(Object collection) {

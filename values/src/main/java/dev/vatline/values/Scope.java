@@ -76,6 +76,11 @@ public interface Scope {
     /** Comes before a timer is saved or sent, and throws to refuse it. */
     default void writing(Timer timer) {}
 
+    /** Whether the holder is a program's vat, whose values also say what they share and which of their lists are linked. */
+    default boolean isProgram() {
+        return false;
+    }
+
     /** What the holder has read from its saved data and does not know. Null if it has no such data. */
     default @Nullable KeptComponents kept() {
         return null;

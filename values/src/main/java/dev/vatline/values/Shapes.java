@@ -94,7 +94,7 @@ public final class Shapes {
                                 .map(argument -> resolve(argument, bindings))
                                 .toList());
             case GenericArrayType array ->
-                new ItemsShape(erasure(array), resolve(array.getGenericComponentType(), bindings));
+                arrayOf(resolve(array.getGenericComponentType(), bindings), erasure(array));
             case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], bindings);
             default -> {
                 Shape bound = bindings.get(type);
@@ -105,6 +105,25 @@ public final class Shapes {
                 yield bound;
             }
         };
+    }
+
+    /** One who knows what {@code T} is casts a {@code T[]} to an array of that. */
+    private static Shape arrayOf(Shape item, Class<?> erased) {
+        Class<?> known = switch (item) {
+            case Scalar scalar -> scalar.type();
+            case Shape.Primitive primitive -> primitive.type();
+            case Shape.OptionalOf _ -> Optional.class;
+            case Shape.RemoteOf remote -> remote.type();
+            case Shape.PromiseOf _ -> Promise.class;
+            case Shape.ResolverOf _ -> Resolver.class;
+            case ItemsShape items -> items.type();
+            case MapShape map -> map.type();
+            case EnumShape constants -> constants.type();
+            case RecordShape record -> record.type();
+            case SealedShape sealed -> sealed.type();
+            case ConvertedShape converted -> converted.type();
+        };
+        return new ItemsShape(erased.isAssignableFrom(known.arrayType()) ? known.arrayType() : erased, item);
     }
 
     /** What the type variables of all a type's ancestors are, added to what its own are. */

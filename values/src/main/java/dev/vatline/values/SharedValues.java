@@ -79,7 +79,7 @@ public final class SharedValues {
         group.first = first;
         if (first.shape.equals(shape)
                 || fits(first, shape)
-                || (first.value.getClass() == copy.getClass() && RoundTrip.isSame(first.value, copy))) {
+                || (first.value.getClass() == copy.getClass() && Parts.areSame(first.value, copy))) {
             return first.value;
         }
         mismatch = ValueException.unsupported("one object is held as a " + first.shape.describe() + " and as a "

@@ -34,7 +34,7 @@ final class Snapshot {
     /** Filling an empty one does not count, since that loses nothing. */
     boolean isOutdated() {
         for (Held held : containers) {
-            if (!RoundTrip.isSame(held.contents, contentsOf(held.container))) {
+            if (!Parts.areSame(held.contents, contentsOf(held.container))) {
                 return true;
             }
         }

@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.util.LinkedList;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
@@ -50,6 +51,7 @@ public final class ValueWriter {
     private boolean isSent;
     private boolean isCall;
     private @Nullable Repeats repeats;
+    private @Nullable Shape declared;
 
     private ValueWriter(Scope scope, CborWriter out, @Nullable CborWriter[] spare) {
         this.spare = spare;
@@ -100,6 +102,7 @@ public final class ValueWriter {
     /** Says that the value is a message or a result, which nothing checks against a declared type. */
     void expectSent() {
         isSent = true;
+        keepsSharing = scope.isProgram();
     }
 
     /** Says that the value is a call, whose parameters give its resolvers their types. */
@@ -134,6 +137,21 @@ public final class ValueWriter {
         }
     }
 
+    /** As {@link #appendRepeats}, but after a value of any kind, for {@link ValueReader#shareAsWritten}. */
+    public void endWithRepeats() {
+        keepsSharing = false;
+        if (repeats != null && !repeats.pairs().isEmpty()) {
+            itemCount = 0;
+            value(repeats.pairs());
+            out.single(Cbor.SHARING_MARK);
+        }
+    }
+
+    /** Says what the next item will be read as. */
+    public void declare(Shape shape) {
+        declared = shape;
+    }
+
     /** Starts the fields of a record or an object. */
     public void startFields(int form) {
         descend();
@@ -162,7 +180,7 @@ public final class ValueWriter {
                 index -> indexOf(field.value().references()[(int) index]),
                 field.shared()::containsKey,
                 offset -> writeShared(Objects.requireNonNull(field.shared().get(offset))));
-        if (kept != null && !field.shared().isEmpty()) {
+        if (kept != null && use == KeptComponents.Use.SAVED && !field.shared().isEmpty()) {
             kept.follow(field);
         }
     }
@@ -251,10 +269,11 @@ public final class ValueWriter {
         } else {
             array(value);
         }
-        if (keepsSharing) {
+        if (keepsSharing && (repeats != null || !(value instanceof Record))) {
             repeats = repeats == null ? new Repeats() : repeats;
             repeats.written(value, offset, mutableCount);
-        } else if (isSent && value instanceof Record record) {
+        }
+        if (isSent && value instanceof Record record) {
             SentRecords.requireStable(record);
         }
     }
@@ -310,12 +329,30 @@ public final class ValueWriter {
             out.head(Cbor.TAG, isByEnum(items) ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
         }
         int unwritten = items.size();
-        startList(unwritten);
+        boolean isLinked = items instanceof LinkedList && scope.isProgram() && mayBeReadAsAQueue();
+        descend();
+        if (isLinked) {
+            out.single(Cbor.LIST | Cbor.INDEFINITE);
+        } else {
+            out.head(Cbor.LIST, unwritten);
+        }
         for (Object item : items) {
             value(item);
             unwritten--;
         }
+        if (isLinked) {
+            out.single(Cbor.BREAK);
+        }
         endList(unwritten);
+    }
+
+    /** A queue is read as an {@code ArrayDeque}, unless it is written with no length. */
+    private boolean mayBeReadAsAQueue() {
+        if (declared != null && declared != Scalar.ANY) {
+            // Either stands for the answer, so that many lists cost one search.
+            declared = Shapes.anyPart(declared, part -> part instanceof ItemsShape list && list.isAnyQueue()) ? null : Scalar.ANY;
+        }
+        return declared == null;
     }
 
     private void entries(Map<?, ?> map) {

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.vat;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.vatline.values.ValueWriter;
 import dev.vatline.values.FieldAccess;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.ValueException;
@@ -9,8 +12,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Refuses a view of something else in an object's fields, such as its key set or an unmodifiable wrapper. It would come back as a copy,
- * which no longer follows the other.
+ * Refuses a view of something else in an object's fields or in one row, such as its key set or an unmodifiable wrapper. It would come back as a copy,
+ * which no longer follows the other. So is a view with rules of its own for what is added.
  */
 final class LiveViews {
     private static final String ADVICE =
@@ -20,11 +23,44 @@ final class LiveViews {
 
     /** @param readBack notes the fields as a later turn will find them */
     static void requireNone(LiveObject object, Repeats written, Supplier<Repeats> readBack) {
-        List<Repeats.View> views = written.views();
-        // A record's constructor can make one component a view of another, and does so again when it is read.
-        if (!views.isEmpty() && readBack.get().views().size() < views.size()) {
-            throw refusal(views, object);
+        if (losesAny(written, readBack)) {
+            throw refusal(written.views(), object);
+        } else if (losesRules(written, readBack)) {
+            throw withRules().in("a field of " + object.type().type().getSimpleName());
         }
+    }
+
+    static void requireNone(String place, Repeats written, Supplier<Repeats> readBack) {
+        if (losesAny(written, readBack)) {
+            throw ValueException.unsupported("one of its collections is a view of another" + ADVICE).in(place);
+        } else if (losesRules(written, readBack)) {
+            throw withRules().in(place);
+        }
+    }
+
+    private static boolean losesRules(Repeats written, Supplier<Repeats> readBack) {
+        long views = written.viewsWithRules();
+        return views > 0 && readBack.get().viewsWithRules() < views;
+    }
+
+    private static ValueException withRules() {
+        return ValueException.unsupported("a range of a set or a map would come back without its bounds, and a reversed one"
+                + " without its direction: copy it, as with new TreeMap<>(it)");
+    }
+
+    /** The collections in a value that has some. */
+    static Repeats notedIn(@Nullable Object value, TurnScope scope) {
+        ValueWriter out = ValueWriter.start(scope);
+        out.keepSharing();
+        out.value(value);
+        var _ = out.finish();
+        return Objects.requireNonNull(out.noted());
+    }
+
+    /** A record's constructor can make one component a view of another, and does so again when it is read. */
+    private static boolean losesAny(Repeats written, Supplier<Repeats> readBack) {
+        int views = written.views().size();
+        return views > 0 && readBack.get().views().size() < views;
     }
 
     /** Names the fields, if one of them is a view of another. */

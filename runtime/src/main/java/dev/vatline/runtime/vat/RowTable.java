@@ -1,5 +1,8 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.Repeats;
+import dev.vatline.values.Unknown;
+import java.util.IdentityHashMap;
 import dev.vatline.api.Cursor;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
@@ -70,6 +73,9 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** The rows that were given a {@linkplain KeptComponents#newcomers newcomer}, by whole key. */
     private @Nullable Set<byte[]> withNewcomers;
+
+    /** For each row that was written, its {@linkplain KeptComponents#followed followed} components. */
+    private @Nullable IdentityHashMap<Value, List<Unknown>> followed;
 
     /** The removed rows whose unknown components live on elsewhere, by whole key. */
     private @Nullable Set<byte[]> handedOut;
@@ -160,18 +166,32 @@ public final class RowTable<K, V> implements Table<K, V> {
         List<Long> inKey = new ArrayList<>();
         byte[] whole = wholeKey(slot(), key, scope, inKey);
         int newcomers = scope.kept().newcomers();
-        Value row = ValueWriter.write(scope, out -> {
-            write(whole, value, out);
-            inKey.forEach(out::keep);
-        });
+        ValueWriter out = ValueWriter.start(scope);
+        out.declare(slot().values());
+        if (slot().isMutable() && scope.isProgram()) {
+            out.keepSharing();
+        }
+        write(whole, value, out);
+        out.endWithRepeats();
+        inKey.forEach(out::keep);
+        Value row = out.finish();
+        List<Unknown> rewritten = scope.kept().takeFollowed();
         check.accept(row);
         RoundTrip.require(key, slot().keys().shape(), scope);
         RoundTrip.require(value, slot().values(), scope);
+        Repeats written = out.noted();
+        if (written != null && written.hasAny()) {
+            SharedRows.requireKept(value, row, written, slot(), scope);
+        }
         if (scope.kept().newcomers() > newcomers) {
             withNewcomers = withNewcomers == null ? new TreeSet<>(Arrays::compareUnsigned) : withNewcomers;
             withNewcomers.add(whole);
         }
         change(whole, Optional.of(row), value, updated);
+        if (!rewritten.isEmpty()) {
+            followed = followed == null ? new IdentityHashMap<>() : followed;
+            followed.put(row, rewritten);
+        }
         scope.handled(whole.length + row.sizeBytes());
     }
 
@@ -348,14 +368,21 @@ public final class RowTable<K, V> implements Table<K, V> {
             if (old != null && row != null) {
                 Losses losses = new Losses();
                 UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
-                UnknownScan.of(row, slot().values(), losses::saved);
+                scanSaved(row, losses);
                 losses.requireNone(scope);
             }
         }
     }
 
     void scanSaved(Losses losses) {
-        changes.values().forEach(row -> row.ifPresent(value -> UnknownScan.of(value, slot().values(), losses::saved)));
+        changes.values().forEach(row -> row.ifPresent(value -> scanSaved(value, losses)));
+    }
+
+    private void scanSaved(Value row, Losses losses) {
+        UnknownScan.of(row, slot().values(), losses::saved);
+        if (followed != null) {
+            followed.getOrDefault(row, List.of()).forEach(losses::saved);
+        }
     }
 
     /** A row that is read and then put again keeps the components that this version does not know, as an object keeps its fields. */

@@ -6,6 +6,7 @@ import dev.vatline.values.FieldAccess;
 import dev.vatline.values.LabelSet;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RecordShape;
+import dev.vatline.values.Parts;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Unknown;
@@ -158,7 +159,7 @@ final class SavedFields {
         }
         // If the first value is zero, null or empty anyway, it does not matter whether it was meant to run.
         if (object.type().isOverwritten(field, form)
-                || (!isVariable && RoundTrip.isSame(Initializers.run(field, object.instance(), absent), absent))) {
+                || (!isVariable && Parts.areSame(Initializers.run(field, object.instance(), absent), absent))) {
             return absent;
         }
         throw ValueException.wrongType("the object was saved without it, and " + Initializers.ADVICE);

@@ -73,6 +73,7 @@ public final class SavedState {
         for (int i = 0; i < shapes.length; i++) {
             try {
                 int newcomers = scope.kept().newcomers();
+                out.declare(shapes[i]);
                 out.field(object.type().slotNames(), i, values[i]);
                 RoundTrip.require(values[i], shapes[i], scope);
                 if (scope.kept().newcomers() > newcomers) {
@@ -99,7 +100,7 @@ public final class SavedState {
         }
 
         if (written != null) {
-            LiveViews.requireNone(object, written, () -> readBack(state, object.type(), scope));
+            LiveViews.requireNone(object, written, () -> LiveViews.notedIn(fieldsIn(state, object.type(), scope), scope));
         }
         return state;
     }
@@ -123,16 +124,6 @@ public final class SavedState {
             scan(state, object.type(), field::equals, losses::saved);
             losses.requireNone(scope);
         }
-    }
-
-    /** The collections in the fields, as reading them makes them. */
-    private static Repeats readBack(Value state, ObjectType type, TurnScope scope) {
-        List<@Nullable Object> values = fieldsIn(state, type, scope);
-        ValueWriter out = ValueWriter.start(scope);
-        out.keepSharing();
-        out.value(values);
-        var _ = out.finish();
-        return Objects.requireNonNull(out.noted());
     }
 
     /** Reads back what was just written. Throws unless fields that share an object have types that let them share it again. */

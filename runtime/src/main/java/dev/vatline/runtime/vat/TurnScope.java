@@ -253,6 +253,11 @@ public final class TurnScope implements Scope {
     }
 
     @Override
+    public boolean isProgram() {
+        return code != null && !Names.isHost(delivery.object());
+    }
+
+    @Override
     public boolean areUpgradesChecked() {
         return adopter == null;
     }

@@ -12,6 +12,10 @@ class SameAgainTest {
             record Key(String id, Optional<String> scheme) {} record Names(Collection<String> all) {}
             record Batch(List<Long> cents) { Batch { cents = new ArrayList<>(cents); } }
             record Hash(byte[] bytes) { Hash { bytes = bytes.clone(); } }
+            record Box<T>(T[] items) {} record Two<T, U>(T one, U other) {}
+            record Note(Optional<String> text) { Note { if (text != null) text.get(); } }
+            record Bill(long id, long cents) { public boolean equals(Object o) { return o instanceof Bill b && b.id == id; } }
+            record Taxed(Bill bill) { Taxed { bill = new Bill(bill.id(), bill.cents() + 1); } }
             """;
 
     @ParameterizedTest
@@ -24,12 +28,20 @@ class SameAgainTest {
             sealed interface P extends Remote {} static final class B extends Durable<Void> implements P {} P p; | p = new B(); | sealed
             Batch b; List<Long> l;                | b = new Batch(List.of()); l = b.cents();                    | would come back as two
             List<Long> l; Map<Long, Batch> m;     | m = Map.of(1L, new Batch(List.of())); l = m.get(1L).cents(); | would come back as two
+            Table<Long, Two<Batch, List<Long>>> t = table(); | var b = new Batch(List.of()); t.put(1L, new Two<>(b, b.cents())); | would come back as two
+            Table<Long, Two<List<Long>, List<Long>>> t = table(); | var l = new ArrayList<Long>(); t.put(1L, new Two<>(l, l.reversed())); | is a view of another
+            Set<Long> s;                          | s = new LinkedHashSet<Long>().reversed();                   | direction
+            Map<Long, Long> m;                    | m = new LinkedHashMap<Long, Long>().reversed();             | direction
+            Map<Long, Long> m;                    | m = new TreeMap<Long, Long>().tailMap(1L);                  | bounds
+            Table<Long, Set<Long>> t = table();   | t.put(1L, new TreeSet<Long>().headSet(1L));                 | bounds
+            Note n;                               | n = new Note(null);                                         | Note refused its components
+            Taxed t;                              | t = new Taxed(new Bill(1, 1));                              | would change bill
             Hash h; byte[] last;                  | h = new Hash(new byte[1]); last = h.bytes();                | would come back as two
             """)
     void whatWouldNotIsRefusedAndTheObjectGoesOn(String fields, String statements, String why) {
         Versions app = new Versions(source(TYPES + fields, "case 'save' -> { %s }".formatted(statements), "0"));
 
-        assertThat(app.run("save")).startsWith("failed: UnsupportedType").contains(why);
+        assertThat(app.run("save")).startsWith(why.contains("refused") ? "failed: WrongType" : "failed: UnsupportedType").contains(why);
         assertThat(app.run("")).isEqualTo("0");
     }
 
@@ -40,6 +52,12 @@ class SameAgainTest {
             Set<Names> s = new HashSet<>();       | s.add(new Names(Set.of('a')));                | s.add(new Names(Set.of('a')))         | false
             Set<Hash> s = new HashSet<>();        | s.add(new Hash(new byte[1])); s.add(new Hash(new byte[1])); | s.size()                | 2
             Set<Promise<Long>> s = new HashSet<>(); | s.add(Promise.of(1L)); s.add(Promise.failed(new Refusal('no'))); | s.size()         | 2
+            Queue<Long> q;                        | q = new LinkedList<>();                       | q.offer(null)                         | true
+            Set<Deque<Long>> s = new HashSet<>(); | s.add(new LinkedList<>());                    | s.add(new LinkedList<>())             | false
+            Queue<Long> q; List<Long> l;          | var both = new LinkedList<Long>(); q = both; l = both; | q.add(1L) + ' ' + l          | true [1]
+            Box<String> b;                        | b = new Box<>(new String[] {'a'});            | String.join('', b.items())            | a
+            Box<String> b;                        | b = new Box(new Object[] {'a'});              | ((Box<?>) b).items()[0]               | a
+            Table<Long, List<List<Long>>> t = table(); | t.put(1L, Collections.nCopies(2, new ArrayList<>())); | t.update(1L, l -> { l.get(0).add(1L); return l; }) | [[1], [1]]
             Batch a, b;                           | a = b = new Batch(List.of());                 | a.cents().add(1L) + ' ' + b.cents()   | true [1]
             """)
     void theRestDoes(String fields, String statements, String expression, String expected) {

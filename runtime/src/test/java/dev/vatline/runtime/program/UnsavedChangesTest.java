@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import java.util.Random;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,5 +49,49 @@ class UnsavedChangesTest {
             """)
     void aTurnThatLosesNoneRuns(String statements, String holds) {
         assertThat(run(statements)).isEqualTo(holds);
+    }
+
+    /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Acct { holds = new ArrayList<>(holds); }"})
+    void whateverWouldReachAMapsValueReachesTheRowOrTheTurnFails(String constructor) {
+        String members = "record Acct(List<Long> holds) {" + constructor + """
+                } Table<Long, Acct> t = table();
+                static Set<Long> reached(String script, Supplier<Acct> get, Consumer<Acct> put, Function<UnaryOperator<Acct>, Acct> update, boolean isLive) {
+                  put.accept(new Acct(new ArrayList<>())); Acct[] held = new Acct[3]; Set<Long> reached = new TreeSet<>();
+                  for (int i = 0; i < script.length(); i += 2) {
+                    char verb = script.charAt(i); int at = script.charAt(i + 1) - '0'; long n = i;
+                    if (verb == 'g' || (held[at] == null && verb < 'u')) held[at] = get.get();
+                    switch (verb) {
+                      case 'a' -> held[at].holds().add(n);
+                      case 'p' -> put.accept(held[at]);
+                      case 'q' -> put.accept(new Acct(held[at].holds()));
+                      case 'u' -> held[at] = update.apply(old -> { old.holds().add(n); return old; });
+                      case 'v' -> held[at] = update.apply(old -> new Acct(old.holds()));
+                      default -> {} }
+                    if (isLive) reached.addAll(get.get().holds()); else if (verb >= 'p') reached.addAll(held[at].holds()); }
+                  return reached; }
+                Set<Long> lost(String script) {
+                  Set<Long> saved = reached(script, () -> t.get(1L), a -> t.put(1L, a), f -> t.update(1L, f), false);
+                  Map<Long, Acct> m = new HashMap<>();
+                  Set<Long> all = reached(script, () -> m.get(1L), a -> m.put(1L, a), f -> m.compute(1L, (k, a) -> f.apply(a)), true);
+                  all.removeAll(saved); return all; }""";
+        Versions app = new Versions(source(members, "", "lost(what)"));
+        Random random = new Random(1);
+        int ran = 0;
+        for (int i = 0; i < 5000; i++) {
+            StringBuilder script = new StringBuilder();
+            for (int acts = 1 + random.nextInt(6); acts > 0; acts--) {
+                script.append("gaapquv".charAt(random.nextInt(7))).append(random.nextInt(3));
+            }
+            String lost = app.run(script.toString());
+            if (!lost.startsWith("failed: UnsavedChange")) {
+                assertThat(lost).as("%s", script).isEqualTo("[]");
+                ran++;
+            } else {
+                assertThat(script).contains("a");
+            }
+        }
+        assertThat(ran).isGreaterThan(2000);
     }
 }

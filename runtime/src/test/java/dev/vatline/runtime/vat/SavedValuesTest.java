@@ -113,6 +113,7 @@ class SavedValuesTest {
         private Queue<String> queue;
         private final Set<List<String>> sets = new HashSet<>();
         private List<String> alias;
+        private Queue<String> laterQueue;
         private Collection<String> view;
         private Optional<Copying> latest;
         private Rules rules;
@@ -193,7 +194,7 @@ class SavedValuesTest {
                 }
                 case "sharedAsTwoTypes" -> {
                     var both = new LinkedList<String>();
-                    queue = both;
+                    laterQueue = both;
                     alias = both;
                 }
                 case "wrapper" -> view = Collections.unmodifiableList(history);
