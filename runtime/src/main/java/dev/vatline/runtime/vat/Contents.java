@@ -75,6 +75,10 @@ final class Contents {
         return containers.stream().anyMatch(Container::hasChanged);
     }
 
+    List<Object> objects() {
+        return containers.stream().map(Container::object).toList();
+    }
+
     boolean hasAnyOf(Set<Object> objects) {
         return containers.stream().anyMatch(container -> objects.contains(container.object()));
     }

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.runtime.vat.Contents.Container;
+import dev.vatline.values.Parts;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,12 @@ final class RowCopies {
 
         /** The containers of earlier copies, in whose place another was put. */
         final IdentityHashMap<Object, Container> outdated = new IdentityHashMap<>(0);
+
+        /** Those of the other earlier copies. They are watched only if some earlier copy is put back. */
+        final IdentityHashMap<Object, Container> spent = new IdentityHashMap<>(0);
+
+        /** Most rows are put once, so these join {@link #spent} only at the next put. */
+        List<Contents> newlySpent = List.of();
 
         Row(String table) {
             this.table = table;
@@ -62,15 +69,34 @@ final class RowCopies {
         Row row = row(table, key);
         Contents put = Contents.of(value);
         List<Contents> copies = new ArrayList<>(row.got);
-        if (!copies.isEmpty() && !row.put.containers().isEmpty()) {
+        requireNoneOutdated(put, row);
+        boolean isPutBack = isEarlierCopy(put, row);
+        if ((isPutBack || !copies.isEmpty()) && !row.put.containers().isEmpty()) {
             copies.add(row.put);
         }
-        requireNoneOutdated(put, row);
-        if (copies.size() > 1 && value != null) {
-            outdate(copies, put, updated, row);
+        if (isPutBack) {
+            put.containers().forEach(container -> row.spent.remove(container.object()));
+            outdate(copies, put, updated, row, true);
+            row.spent.forEach(row.outdated::putIfAbsent);
+            row.spent.clear();
+        } else if (copies.size() > 1 && value != null) {
+            outdate(copies, put, updated, row, false);
         }
+        copies.removeIf(copy -> copy.value() == value);
+        copies.replaceAll(copy -> Contents.of(copy.value()));
+        row.newlySpent = copies;
         row.put = put;
         row.got = new ArrayList<>();
+    }
+
+    /** Whether any part of it was in the row once, but is not in what was put last. */
+    private static boolean isEarlierCopy(Contents put, Row row) {
+        if (!row.newlySpent.isEmpty()) {
+            row.newlySpent.forEach(copy -> copy.containers().forEach(each -> row.spent.put(each.object(), each)));
+            row.put.containers().forEach(each -> row.spent.remove(each.object()));
+        }
+        return (!row.spent.isEmpty() && put.hasAnyOf(row.spent.keySet()))
+                || (!row.outdated.isEmpty() && put.hasAnyOf(row.outdated.keySet()));
     }
 
     /**
@@ -93,16 +119,16 @@ final class RowCopies {
     }
 
     /** Goes on watching each copy, unless what is put was made from it, or has all of its changes. */
-    private static void outdate(List<Contents> copies, Contents put, @Nullable Object updated, Row row) {
+    private void outdate(List<Contents> copies, Contents put, @Nullable Object updated, Row row, boolean isPutBack) {
         Set<Object> saved = Contents.objectsOf(put.containers().stream());
         List<Contents> used = copies.stream()
                 .filter(copy -> updated == null ? copy.hasAnyOf(saved) : copy.value() == updated)
                 .toList();
-        if (used.isEmpty() && copies.stream().noneMatch(Contents::hasChanged)) {
+        if (used.isEmpty() && !isPutBack && copies.stream().noneMatch(copy -> copy.hasChanged() || Parts.areSame(copy.objects(), put.objects()))) {
             // The row has a new value, and the old one is the program's to use up.
             return;
         }
-        List<Contents> sources = used.isEmpty() ? row.got : used;
+        List<Contents> sources = used.isEmpty() && !isPutBack && !repeatsReturnedCopy(put, row) ? row.got : used;
         for (Contents copy : copies) {
             boolean isSource = sources.size() == 1 && sources.getFirst() == copy;
             if (!isSource && !(copy.hasChanged() && copy.areChangesIn(put.value()))) {
@@ -111,6 +137,12 @@ final class RowCopies {
                         .forEach(container -> row.outdated.putIfAbsent(container.object(), container));
             }
         }
+    }
+
+    /** Whether it has the same collections as what was put last, which the program had from a table. */
+    private boolean repeatsReturnedCopy(Contents put, Row row) {
+        return Parts.areSame(put.objects(), row.put.objects())
+                && row.put.containers().stream().anyMatch(this::wasReturned);
     }
 
     /**

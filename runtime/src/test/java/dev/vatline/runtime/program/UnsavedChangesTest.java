@@ -1,5 +1,7 @@
 package dev.vatline.runtime.program;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import java.util.Random;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,13 +53,20 @@ class UnsavedChangesTest {
         assertThat(run(statements)).isEqualTo(holds);
     }
 
+    @Test
+    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
+    void aChangeToTheOnlyCopyFailsTheTurnIfAnotherValueIsPut() {
+        assertThat(run("t.get(1L).holds().add(30L); t.put(1L, new Acct(70, List.of(1L)));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
     /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. */
     @ParameterizedTest
     @ValueSource(strings = {"", "Acct { holds = new ArrayList<>(holds); }"})
-    void whateverWouldReachAMapsValueReachesTheRowOrTheTurnFails(String constructor) {
+    void whateverAMapWouldKeepReachesTheRowOrTheTurnFails(String constructor) {
         String members = "record Acct(List<Long> holds) {" + constructor + """
                 } Table<Long, Acct> t = table();
-                static Set<Long> reached(String script, Supplier<Acct> get, Consumer<Acct> put, Function<UnaryOperator<Acct>, Acct> update, boolean isLive) {
+                static Set<Long> reached(String script, Supplier<Acct> get, Consumer<Acct> put, Function<UnaryOperator<Acct>, Acct> update) {
                   put.accept(new Acct(new ArrayList<>())); Acct[] held = new Acct[3]; Set<Long> reached = new TreeSet<>();
                   for (int i = 0; i < script.length(); i += 2) {
                     char verb = script.charAt(i); int at = script.charAt(i + 1) - '0'; long n = i;
@@ -69,17 +78,17 @@ class UnsavedChangesTest {
                       case 'u' -> held[at] = update.apply(old -> { old.holds().add(n); return old; });
                       case 'v' -> held[at] = update.apply(old -> new Acct(old.holds()));
                       default -> {} }
-                    if (isLive) reached.addAll(get.get().holds()); else if (verb >= 'p') reached.addAll(held[at].holds()); }
+                    if (verb >= 'p') reached.addAll(held[at].holds()); }
                   return reached; }
                 Set<Long> lost(String script) {
-                  Set<Long> saved = reached(script, () -> t.get(1L), a -> t.put(1L, a), f -> t.update(1L, f), false);
+                  Set<Long> saved = reached(script, () -> t.get(1L), a -> t.put(1L, a), f -> t.update(1L, f));
                   Map<Long, Acct> m = new HashMap<>();
-                  Set<Long> all = reached(script, () -> m.get(1L), a -> m.put(1L, a), f -> m.compute(1L, (k, a) -> f.apply(a)), true);
+                  reached(script, () -> m.get(1L), a -> m.put(1L, a), f -> m.compute(1L, (k, a) -> f.apply(a))); Set<Long> all = new TreeSet<>(m.get(1L).holds());
                   all.removeAll(saved); return all; }""";
         Versions app = new Versions(source(members, "", "lost(what)"));
         Random random = new Random(1);
         int ran = 0;
-        for (int i = 0; i < 5000; i++) {
+        for (int i = 0; i < 5000 * Long.getLong("seeds", 1); i++) {
             StringBuilder script = new StringBuilder();
             for (int acts = 1 + random.nextInt(6); acts > 0; acts--) {
                 script.append("gaapquv".charAt(random.nextInt(7))).append(random.nextInt(3));
