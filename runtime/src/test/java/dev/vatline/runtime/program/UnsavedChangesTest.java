@@ -60,7 +60,7 @@ class UnsavedChangesTest {
                 .startsWith("failed: UnsavedChange");
     }
 
-    /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. */
+    /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. Longer runs, such as {@code -Dseeds=40}, meet the open case above. */
     @ParameterizedTest
     @ValueSource(strings = {"", "Acct { holds = new ArrayList<>(holds); }"})
     void whateverAMapWouldKeepReachesTheRowOrTheTurnFails(String constructor) {
