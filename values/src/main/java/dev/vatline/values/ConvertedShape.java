@@ -96,9 +96,7 @@ public final class ConvertedShape implements Shape {
         Object written = save(value);
         RoundTrip.require(written, saved(), scope);
         Object again = restore(written);
-        if (!(hasEquals
-                ? again.equals(value) && keeps(written, save(again))
-                : Parts.areSame(save(again), written))) {
+        if (!(hasEquals ? again.equals(value) && keeps(written, save(again)) : Parts.areSame(save(again), written))) {
             throw ValueException.unsupported(conversion.getClass().getSimpleName() + " would not restore this "
                     + describe() + " as it is: " + Values.quote(value.toString()));
         }

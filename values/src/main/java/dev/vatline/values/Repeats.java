@@ -95,7 +95,9 @@ public final class Repeats {
 
     /** How many ranges and reversed views of sets and maps were written. */
     public long viewsWithRules() {
-        return mayBeViews.isEmpty() ? 0 : mayBeViews.stream().filter(Views::hasRulesForAdding).count();
+        return mayBeViews.isEmpty()
+                ? 0
+                : mayBeViews.stream().filter(Views::hasRulesForAdding).count();
     }
 
     /** For each repeat, the offset of its first place and then its own. */

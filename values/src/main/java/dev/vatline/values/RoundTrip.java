@@ -142,7 +142,8 @@ public final class RoundTrip {
             }
             case Shape.OptionalOf(Shape content) ->
                 check(((Optional<?>) as(Optional.class, value, shape)).orElse(null), content);
-            case ItemsShape items when items.type().isArray() && value instanceof Object[] -> items(value, items.item());
+            case ItemsShape items
+            when items.type().isArray() && value instanceof Object[] -> items(value, items.item());
             case ItemsShape items -> items(as(items.type(), value, shape), items.item());
             case MapShape map -> entries((Map<?, ?>) as(map.type(), value, shape), map.key(), map.value());
             case Shape.PromiseOf(Shape content) -> {

@@ -93,8 +93,7 @@ public final class Shapes {
                         Arrays.stream(generic.getActualTypeArguments())
                                 .map(argument -> resolve(argument, bindings))
                                 .toList());
-            case GenericArrayType array ->
-                arrayOf(resolve(array.getGenericComponentType(), bindings), erasure(array));
+            case GenericArrayType array -> arrayOf(resolve(array.getGenericComponentType(), bindings), erasure(array));
             case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], bindings);
             default -> {
                 Shape bound = bindings.get(type);

@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.util.LinkedList;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.Currency;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -350,7 +350,9 @@ public final class ValueWriter {
     private boolean mayBeReadAsAQueue() {
         if (declared != null && declared != Scalar.ANY) {
             // Either stands for the answer, so that many lists cost one search.
-            declared = Shapes.anyPart(declared, part -> part instanceof ItemsShape list && list.isAnyQueue()) ? null : Scalar.ANY;
+            declared = Shapes.anyPart(declared, part -> part instanceof ItemsShape list && list.isAnyQueue())
+                    ? null
+                    : Scalar.ANY;
         }
         return declared == null;
     }

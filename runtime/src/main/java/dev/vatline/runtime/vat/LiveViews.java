@@ -1,15 +1,15 @@
 package dev.vatline.runtime.vat;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.vatline.values.ValueWriter;
 import dev.vatline.values.FieldAccess;
 import dev.vatline.values.Repeats;
 import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a view of something else in an object's fields or in one row, such as its key set or an unmodifiable wrapper. It would come back as a copy,
@@ -32,7 +32,8 @@ final class LiveViews {
 
     static void requireNone(String place, Repeats written, Supplier<Repeats> readBack) {
         if (losesAny(written, readBack)) {
-            throw ValueException.unsupported("one of its collections is a view of another" + ADVICE).in(place);
+            throw ValueException.unsupported("one of its collections is a view of another" + ADVICE)
+                    .in(place);
         } else if (losesRules(written, readBack)) {
             throw withRules().in(place);
         }
@@ -44,8 +45,9 @@ final class LiveViews {
     }
 
     private static ValueException withRules() {
-        return ValueException.unsupported("a range of a set or a map would come back without its bounds, and a reversed one"
-                + " without its direction: copy it, as with new TreeMap<>(it)");
+        return ValueException.unsupported(
+                "a range of a set or a map would come back without its bounds, and a reversed one"
+                        + " without its direction: copy it, as with new TreeMap<>(it)");
     }
 
     /** The collections in a value that has some. */

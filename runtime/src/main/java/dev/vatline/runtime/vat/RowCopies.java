@@ -124,7 +124,10 @@ final class RowCopies {
         List<Contents> used = copies.stream()
                 .filter(copy -> updated == null ? copy.hasAnyOf(saved) : copy.value() == updated)
                 .toList();
-        if (used.isEmpty() && !isPutBack && copies.stream().noneMatch(copy -> copy.hasChanged() || Parts.areSame(copy.objects(), put.objects()))) {
+        if (used.isEmpty()
+                && !isPutBack
+                && copies.stream()
+                        .noneMatch(copy -> copy.hasChanged() || Parts.areSame(copy.objects(), put.objects()))) {
             // The row has a new value, and the old one is the program's to use up.
             return;
         }

@@ -1,8 +1,5 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.values.Repeats;
-import dev.vatline.values.Unknown;
-import java.util.IdentityHashMap;
 import dev.vatline.api.Cursor;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
@@ -13,8 +10,10 @@ import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.FieldAccess;
 import dev.vatline.values.KeptComponents;
+import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
+import dev.vatline.values.Unknown;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueWriter;
@@ -25,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -17,7 +17,6 @@ import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +99,8 @@ public final class SavedState {
         }
 
         if (written != null) {
-            LiveViews.requireNone(object, written, () -> LiveViews.notedIn(fieldsIn(state, object.type(), scope), scope));
+            LiveViews.requireNone(
+                    object, written, () -> LiveViews.notedIn(fieldsIn(state, object.type(), scope), scope));
         }
         return state;
     }

@@ -2,10 +2,10 @@ package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.wire.Act;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Random;
@@ -160,7 +160,9 @@ class RandomValuesTest {
     @MethodSource("seeds")
     void aValueBehavesAsIfItHadStayedInMemoryOrItsTurnFails(long seed) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-        List<Made> types = Stream.generate(() -> type(random, 1 + random.nextInt(3))).limit(TYPES).toList();
+        List<Made> types = Stream.generate(() -> type(random, 1 + random.nextInt(3)))
+                .limit(TYPES)
+                .toList();
         Bench bench = benchFor(types);
         int compared = 0;
         for (Made type : types) {
@@ -195,7 +197,8 @@ class RandomValuesTest {
                 return false;
             }
             for (Act.Send call : Bench.acts(turn, Act.Send.class)) {
-                bench.settle(call.result(), bench.deliver(object, call.message()).outcome());
+                bench.settle(
+                        call.result(), bench.deliver(object, call.message()).outcome());
             }
             Bench.acts(turn, Act.Await.class).forEach(bench::resume);
         }
@@ -208,7 +211,8 @@ class RandomValuesTest {
         String holders = types.stream()
                 .map(type -> HOLDER.replace("#", "" + type.number).replace("TOP", type.type))
                 .collect(Collectors.joining());
-        return Jars.bench(LoadedProgram.load(Jars.compile("import app.T.*; " + COMMON + "class T { " + members + " }" + holders)));
+        return Jars.bench(LoadedProgram.load(
+                Jars.compile("import app.T.*; " + COMMON + "class T { " + members + " }" + holders)));
     }
 
     private Made type(Random random, int depth) {
@@ -225,7 +229,10 @@ class RandomValuesTest {
                 static void poke#(%1$s v, G g) { %4$s }
                 static String show#(%1$s v) { return '(' + %5$s + ')'; }
                 """.formatted(form.type, form.declaration, form.make, form.poke, form.show);
-        members.append(source.replace("#", number).replace("%", "" + inner.number).replace("IN", inner.type).replace('\'', '"'));
+        members.append(source.replace("#", number)
+                .replace("%", "" + inner.number)
+                .replace("IN", inner.type)
+                .replace('\'', '"'));
         return new Made(count, form.type.replace("#", number).replace("IN", inner.type));
     }
 }

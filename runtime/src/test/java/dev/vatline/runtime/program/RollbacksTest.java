@@ -104,9 +104,12 @@ class RollbacksTest {
         String table = " Table<Long, Box> t = table();";
         String add = "case 'add' -> t.update(1L, box -> { box.all().add(1L); return box; });";
         Versions app = new Versions(source(
-                "record Box(List<Long> all) {}" + table, add + "case 'drop' -> { t.put(1L, t.get(1L)); t.remove(1L); }", "0"));
+                "record Box(List<Long> all) {}" + table,
+                add + "case 'drop' -> { t.put(1L, t.get(1L)); t.remove(1L); }",
+                "0"));
         String share = "case 'share' -> { var l = new ArrayList<Long>(); t.put(1L, new Box(l, l)); }";
-        assertThat(app.upgrade(source("record Box(List<Long> all, List<Long> same) {}" + table, add + share, "t.get(1L).same()")))
+        assertThat(app.upgrade(source(
+                        "record Box(List<Long> all, List<Long> same) {}" + table, add + share, "t.get(1L).same()")))
                 .isEmpty();
         app.run("share");
 

@@ -41,7 +41,9 @@ class SameAgainTest {
     void whatWouldNotIsRefusedAndTheObjectGoesOn(String fields, String statements, String why) {
         Versions app = new Versions(source(TYPES + fields, "case 'save' -> { %s }".formatted(statements), "0"));
 
-        assertThat(app.run("save")).startsWith(why.contains("refused") ? "failed: WrongType" : "failed: UnsupportedType").contains(why);
+        assertThat(app.run("save"))
+                .startsWith(why.contains("refused") ? "failed: WrongType" : "failed: UnsupportedType")
+                .contains(why);
         assertThat(app.run("")).isEqualTo("0");
     }
 

@@ -187,7 +187,8 @@ class JdkViewsTest {
     void aViewIsRefusedOnlyIfItIsOfAnotherFieldOrHasRulesForAdding(Kind kind) {
         switch (kind) {
             case REVERSED_SET, REVERSED_MAP, RANGE_OF_A_MAP, RANGE_OF_A_SET, EMPTY_RANGE ->
-                assertThatThrownBy(() -> bench.ask(shop, "keep", kind, false)).hasMessageContaining("without its bounds");
+                assertThatThrownBy(() -> bench.ask(shop, "keep", kind, false))
+                        .hasMessageContaining("without its bounds");
             default -> assertThat(bench.ask(shop, "keep", kind, false)).isEqualTo("kept");
         }
         assertThatThrownBy(() -> bench.ask(shop, "keep", kind, true))
