@@ -28,7 +28,7 @@ The kernel has one change. A failed promise that a turn returns becomes `THREW`,
 the kernel keeps one flag for a whole run of tail calls, so a vat that had acted and then returned the service's result would also have been said not to have run.
 
 A restore can make `NOT_RUN` false too, since the old cluster may have attempted the call after the cut. So a restored cluster [never says it](bugs/restored-service-said-not-run.md).
-A call that had not reached the service at the cut gets a new key. A key made from the lane and a count would survive that, but after a restore it could be given to a different call, which is worse.
+A call [gets its key from its sender](bugs/restored-call-got-a-new-key.md). A key made from the lane and a count would also survive a restore, but it could then be given to a different call, which is worse.
 
 ## Calls that nobody answers
 

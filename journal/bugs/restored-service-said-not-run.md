@@ -8,6 +8,4 @@
 
 **Fix.** A restored cluster's services never say `NOT_RUN`. A restored timer can send anew, at any later time, a call that the old cluster also sent, and nothing in the backup says how long the old cluster went on. The cost is that calls which really are new lose that certainty too.
 
-**Still open.** Such a call also gets a new idempotency key. Its key would have to be made when its sender saves it. A sender cannot tell that a promise leads to a service, so every call's frame would carry one. The name of the call's result will not do: a one-way call has none, and two restores can give out the same names.
-
 **Test.** `ServicesTest.aCallThatHadNotReachedItsServiceAtTheBackup*`

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.frame;
 
+import dev.vatline.base.CallId;
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Trace;
@@ -9,18 +11,37 @@ import org.jspecify.annotations.Nullable;
  * What a call carries for its source and for the operator, however far it is forwarded.
  *
  * @param grant what the client that sent it to a host may do
+ * @param id of the chain's first message, from cluster version 5 on. Its sender saved it, so it outlasts a restore.
  */
-public record Context(
-        @Nullable Trace trace,
-        byte @Nullable [] grant,
-        @Nullable Charge charge) {
+public record Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge, @Nullable CallId id) {
+    private static final int TRACED = 1;
+    private static final int IDENTIFIED = 2;
+
+    public Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
+        this(trace, grant, charge, null);
+    }
+
+    /** For the rest of the chain, whose messages have the next serial numbers. */
+    public Context ofRest(@Nullable Trace turn) {
+        CallId next = id == null ? null : new CallId(id.prefix(), Names.beside(id.name(), 1, Names.Kind.RECORD));
+        return new Context(turn, grant, charge, next);
+    }
+
     void write(Encoder out) {
-        out.optional(trace, Trace::write)
-                .optional(grant, (it, to) -> to.bytes(it))
-                .optional(charge, Charge::write);
+        out.tag((trace == null ? 0 : TRACED) | (id == null ? 0 : IDENTIFIED));
+        if (trace != null) {
+            trace.write(out);
+        }
+        if (id != null) {
+            out.id(id);
+        }
+        out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
 
     static Context read(Decoder in) {
-        return new Context(in.optional(Trace::read), in.optional(Decoder::bytes), in.optional(Charge::read));
+        int parts = in.below(2 * IDENTIFIED);
+        Trace trace = (parts & TRACED) == 0 ? null : Trace.read(in);
+        CallId id = (parts & IDENTIFIED) == 0 ? null : in.id();
+        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id);
     }
 }

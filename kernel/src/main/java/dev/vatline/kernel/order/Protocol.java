@@ -100,7 +100,7 @@ public final class Protocol {
                 retirement,
                 unseen,
                 pruning);
-        sending = new Sending(store.kernel(), this, relay);
+        sending = new Sending(store, this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.CallId;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
@@ -52,6 +55,10 @@ public final class Sending {
         record Returned(Reply reply) implements Result {}
     }
 
+    /** The random bits that the kernel was opened with. */
+    public long idPrefix;
+
+    private final Store store;
     private final int self;
     private final Handles handles;
     private final Exports exports;
@@ -65,8 +72,9 @@ public final class Sending {
     private final Connections connections;
     private final Relay relay;
 
-    Sending(int self, Protocol protocol, Relay relay) {
-        this.self = self;
+    Sending(Store store, Protocol protocol, Relay relay) {
+        this.store = store;
+        this.self = store.kernel();
         this.handles = protocol.handles;
         this.exports = protocol.exports;
         this.clists = protocol.clists;
@@ -258,7 +266,7 @@ public final class Sending {
                     null,
                     Lineage.NONE,
                     carrier -> transit.move(rest, carrier),
-                    new Context(trace, call.context().grant(), call.context().charge()));
+                    call.context().ofRest(trace));
             relay.relay(draft, rest.length(), call.reply(), false);
         } else {
             transit.discard(rest);
@@ -280,7 +288,14 @@ public final class Sending {
         Charge charge = Names.isHost(actor.object())
                 ? actor.chargeToCarry()
                 : connections.charge(actor, through.home, sizeBytes);
-        return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
+        return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge, freshIds(messages.size()));
+    }
+
+    /** The first of so many. Only a service uses them, but a sender cannot tell which references lead to one. */
+    private @Nullable CallId freshIds(int messages) {
+        return store.version() < Versions.SECOND
+                ? null
+                : new CallId(idPrefix, Names.of(self, store.takeSerials(messages), Names.Kind.RECORD));
     }
 
     /** Makes a promise that has no resolver, for the kernel to settle. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
@@ -40,6 +41,11 @@ public interface Delivery {
 
     /** What the client that sent this message to a {@linkplain Names#host host} may do. Null for any other message. */
     byte @Nullable [] grant();
+
+    /** The id that the message's sender saved with it. Null for a step, an operator's retry, or a call from cluster version 4. */
+    default @Nullable CallId callId() {
+        return null;
+    }
 
     /** The trace that the turn is in, if any. */
     default @Nullable Trace trace() {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
@@ -85,6 +86,7 @@ public final class Turns {
         this.meters = meters;
         quotas = new QuotaCheck(store.savedSizes, heap, surroundings);
         idPrefix = surroundings.newSecret();
+        protocol.sending.idPrefix = idPrefix;
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
@@ -150,6 +152,7 @@ public final class Turns {
         Actor actor = actor(vat, call, trace);
         meters.called();
         View view = new View(vat, actor, call.steps().first().value(), false, grant);
+        view.callId = call.context().id();
         view.isOneWay = call.reply().equals(Reply.NONE);
         view.pardonedMillis = pardonedMillis;
         Turn turn = view.run();
@@ -279,6 +282,7 @@ public final class Turns {
         private boolean isHandingOut;
         private boolean hasReadTime;
         private boolean isOneWay;
+        private @Nullable CallId callId;
         private @Nullable Value endedStep;
         private HandOuts.@Nullable Plan standIns;
 
@@ -568,6 +572,11 @@ public final class Turns {
             }
             lastAwaited = promises[0];
             return ImpliedEntries.stepOf(lastAwaited);
+        }
+
+        @Override
+        public @Nullable CallId callId() {
+            return callId;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
@@ -117,6 +118,11 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public long freshStep(long[] promises, long deadlineMillis) {
         return kernel.freshStep(promises, deadlineMillis);
+    }
+
+    @Override
+    public @Nullable CallId callId() {
+        return kernel.callId();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.service;
 
+import java.util.UUID;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
@@ -131,7 +132,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     @Override
-    public void acceptFrom(AnyMethod source, String lane, Packed message, Resolver<Object> answer) {
+    public void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer) {
         long name = Objects.requireNonNull(References.handleOf(source)).name();
         if (breaking.containsKey(name)) {
             resolve(answer, Unattempted.behindARefusal());
@@ -142,7 +143,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             renew(source);
             source.breakOff();
         }
-        accept(lane, message, answer);
+        add(lane, key, message, answer);
     }
 
     @Override
@@ -156,6 +157,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void accept(String lane, Packed message, Resolver<Object> answer) {
+        add(lane, globalId(), message, answer);
+    }
+
+    private void add(String lane, UUID key, Packed message, Resolver<Object> answer) {
         if (isFull()) {
             resolve(answer, Unattempted.full(policy.backlogBytes()));
             return;
@@ -170,7 +175,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
         lastInLane.put(lane, lastNumber);
         calls.put(lastNumber, call);
-        messages.put(lastNumber, new Job(lastNumber, globalId(), message));
+        messages.put(lastNumber, new Job(lastNumber, key, message));
         waitingCalls++;
         waitingBytes += call.weight;
         if (nextTick == null) {

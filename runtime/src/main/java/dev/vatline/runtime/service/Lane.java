@@ -1,5 +1,7 @@
 package dev.vatline.runtime.service;
 
+import java.util.UUID;
+import dev.vatline.base.CallId;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
@@ -42,7 +44,9 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         Deferred<Object> answer = newPromise();
         renew(service);
         if (ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
-            service.acceptFrom(this, lane, Packed.of(message, scope), answer.resolver());
+            CallId id = scope.delivery().callId();
+            UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
+            service.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
         } else {
             service.accept(lane, Packed.of(message, scope), answer.resolver());
         }

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.service;
 
+import java.util.UUID;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -34,7 +35,7 @@ public interface Service extends Remote {
     void accept(String lane, Packed message, Resolver<Object> answer);
 
     /** From a {@link Lane}, which a refusal breaks. */
-    void acceptFrom(AnyMethod source, String lane, Packed message, Resolver<Object> answer);
+    void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer);
 
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);

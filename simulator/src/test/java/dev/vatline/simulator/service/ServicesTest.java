@@ -83,6 +83,10 @@ class ServicesTest {
         }
     }
 
+    interface Link extends Remote {
+        Link next();
+    }
+
     interface Gate extends Remote {
         /** Lets the call go, and tells the certainty of its failure. */
         Promise<String> open();
@@ -459,9 +463,6 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A call gets its key only when it reaches its service",
-            withExceptions = AssertionError.class)
     void aCallThatHadNotReachedItsServiceAtTheBackupKeepsItsKey(@TempDir Path folder) {
         restoreACallThatIsOnItsWay(folder);
         serve(world.client("east"), Promise::of);
@@ -477,6 +478,40 @@ class ServicesTest {
         Screening kept = client.await(lane("a"));
         List.of(lane("a").check("first"), kept.check("second")).forEach(client::await);
         assertThat(attempts).extracting(Attempt::what).containsExactly("first", "second");
+    }
+
+    @Test
+    void eachMessageOfAChainHasAKeyOfItsOwn() {
+        world.createService(NAME, POLICY);
+        Client process = world.client("east");
+        List<UUID> keys = new ArrayList<>();
+        process.serve(NAME, Link.class, () -> {
+            keys.add(process.callId());
+            return process.service(NAME, Link.class, "next");
+        });
+        Link first = client.lookup(NAME, Link.class);
+        client.together(() -> List.of(first.next().next().next(), first.next())).forEach(client::await);
+        assertThat(keys).hasSize(4).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing can stop an attempt that was given up", withExceptions = AssertionError.class)
+    void anAttemptThatWasGivenUpDoesNotEndAfterALaterCallOfItsLane() {
+        world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
+        Client process = world.client("east");
+        List<String> effects = new ArrayList<>();
+        serve(process, what -> {
+            var done = new CompletableFuture<String>();
+            world.after(SECOND.multipliedBy(what.equals("slow") ? 3 : 0), () -> {
+                effects.add(what);
+                done.complete(what);
+            });
+            return process.promise(done);
+        });
+        Screening lane = lane("a");
+        List.of(lane.check("slow"), lane.check("later")).forEach(this::failureOf);
+        world.run(SECOND.multipliedBy(5));
+        assertThat(effects).last().isEqualTo("later");
     }
 
     /** The old cluster makes the call after the backup. */
