@@ -13,6 +13,7 @@ public final class Actor {
     private final byte @Nullable [] grant;
     private final Debt debt = new Debt();
     private @Nullable Charge charge;
+    private boolean isService;
     private boolean wasRefused;
     private boolean isAtLastSend;
 
@@ -53,6 +54,16 @@ public final class Actor {
 
     public boolean isClient() {
         return object == Names.NONE;
+    }
+
+    public Actor ofService(boolean isOne) {
+        isService = isOne;
+        return this;
+    }
+
+    /** A client's request is refused whole. Hosts and services only pass on the calls of others, each of whom has a cap of its own. */
+    boolean mayBeCut() {
+        return !isClient() && !Names.isHost(object) && !isService;
     }
 
     /** Takes the charge of the call that it serves, to credit it or to carry it further. */

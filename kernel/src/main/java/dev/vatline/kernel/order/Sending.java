@@ -142,7 +142,7 @@ public final class Sending {
         Handle through = direct.handle;
         handles.steer(through);
         Outcome.Failure cut = packing.cutOf(vat, entry);
-        if (cut == null && !actor.isClient() && !Names.isHost(actor.object())) {
+        if (cut == null && actor.mayBeCut()) {
             cut = connections.refusal(vat, through.home);
         }
         if (cut != null) {

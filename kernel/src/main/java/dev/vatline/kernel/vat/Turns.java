@@ -207,7 +207,7 @@ public final class Turns {
     private static Actor actor(Vat vat, Call call, @Nullable Trace trace) {
         boolean isLast = call.steps().rest() == null;
         return Actor.ofTurn(
-                vat.id, call.target(), trace, isLast ? call.context().charge() : null);
+                vat.id, call.target(), trace, isLast ? call.context().charge() : null).ofService(vat.program.equals(Surroundings.SERVICE));
     }
 
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {

@@ -139,6 +139,20 @@ class WorkersTest {
                 .containsExactly(shelf);
     }
 
+    @Test
+    void callersThatAreEachWithinTheHardCapLoseNoCallTogether() {
+        start(new Caps(64 << 10, 128 << 10, 16L << 30, 64 << 10, 1_000_000), ServicePolicy.DEFAULT);
+        serveArchive();
+        List<Archive> archives = Stream.generate(() -> world.client("east"))
+                .limit(40)
+                .map(caller -> caller.await(caller.service(NAME, Archive.class, "lane " + lanes++)))
+                .toList();
+        List<Promise<byte[]>> results = archives.stream().map(archive -> archive.swap(new byte[50_000], 1)).toList();
+        world.runUntil(() -> results.stream().allMatch(Promise::isSettled), PATIENCE);
+        assertThat(results).flatMap(result -> result.failure().stream().toList()).isEmpty();
+        assertThat(runs).isEqualTo(40);
+    }
+
     private void start(Caps caps, ServicePolicy policy) {
         world = World.plan()
                 .regions("east")
