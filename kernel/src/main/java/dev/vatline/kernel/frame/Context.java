@@ -1,9 +1,9 @@
 package dev.vatline.kernel.frame;
 
 import dev.vatline.base.CallId;
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param grant what the client that sent it to a host may do
  * @param id of the chain's first message, from cluster version 5 on. Its sender saved it, so it outlasts a restore.
  */
-public record Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge, @Nullable CallId id) {
+public record Context(
+        @Nullable Trace trace,
+        byte @Nullable [] grant,
+        @Nullable Charge charge,
+        @Nullable CallId id) {
     private static final int TRACED = 1;
     private static final int IDENTIFIED = 2;
 
@@ -33,7 +37,7 @@ public record Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable 
             trace.write(out);
         }
         if (id != null) {
-            out.id(id);
+            out.number(id.prefix()).name(id.name());
         }
         out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
@@ -41,7 +45,7 @@ public record Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable 
     static Context read(Decoder in) {
         int parts = in.below(2 * IDENTIFIED);
         Trace trace = (parts & TRACED) == 0 ? null : Trace.read(in);
-        CallId id = (parts & IDENTIFIED) == 0 ? null : in.id();
+        CallId id = (parts & IDENTIFIED) == 0 ? null : new CallId(in.number(), in.name());
         return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id);
     }
 }

@@ -36,6 +36,7 @@ public final class Protocol {
     public final Replies replies;
     public final Connections connections;
     public final Forwarding forwarding;
+    public final CallIds callIds;
     public final Sending sending;
     public final StepResults stepResults;
     public final LostFrames lostFrames;
@@ -100,7 +101,8 @@ public final class Protocol {
                 retirement,
                 unseen,
                 pruning);
-        sending = new Sending(store, this, relay);
+        callIds = new CallIds(store);
+        sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);

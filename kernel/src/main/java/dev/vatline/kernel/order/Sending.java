@@ -1,8 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.CallId;
-import dev.vatline.base.Versions;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
@@ -55,11 +52,8 @@ public final class Sending {
         record Returned(Reply reply) implements Result {}
     }
 
-    /** The random bits that the kernel was opened with. */
-    public long idPrefix;
-
-    private final Store store;
     private final int self;
+    private final CallIds callIds;
     private final Handles handles;
     private final Exports exports;
     private final CLists clists;
@@ -72,9 +66,9 @@ public final class Sending {
     private final Connections connections;
     private final Relay relay;
 
-    Sending(Store store, Protocol protocol, Relay relay) {
-        this.store = store;
-        this.self = store.kernel();
+    Sending(int self, Protocol protocol, Relay relay) {
+        this.self = self;
+        this.callIds = protocol.callIds;
         this.handles = protocol.handles;
         this.exports = protocol.exports;
         this.clists = protocol.clists;
@@ -288,14 +282,11 @@ public final class Sending {
         Charge charge = Names.isHost(actor.object())
                 ? actor.chargeToCarry()
                 : connections.charge(actor, through.home, sizeBytes);
-        return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge, freshIds(messages.size()));
-    }
-
-    /** The first of so many. Only a service uses them, but a sender cannot tell which references lead to one. */
-    private @Nullable CallId freshIds(int messages) {
-        return store.version() < Versions.SECOND
-                ? null
-                : new CallId(idPrefix, Names.of(self, store.takeSerials(messages), Names.Kind.RECORD));
+        return new Context(
+                actor.trace(),
+                Names.isHost(through.name) ? actor.grant() : null,
+                charge,
+                callIds.take(messages.size()));
     }
 
     /** Makes a promise that has no resolver, for the kernel to settle. */

@@ -86,7 +86,7 @@ public final class Turns {
         this.meters = meters;
         quotas = new QuotaCheck(store.savedSizes, heap, surroundings);
         idPrefix = surroundings.newSecret();
-        protocol.sending.idPrefix = idPrefix;
+        protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
@@ -207,7 +207,8 @@ public final class Turns {
     private static Actor actor(Vat vat, Call call, @Nullable Trace trace) {
         boolean isLast = call.steps().rest() == null;
         return Actor.ofTurn(
-                vat.id, call.target(), trace, isLast ? call.context().charge() : null).ofService(vat.program.equals(Surroundings.SERVICE));
+                        vat.id, call.target(), trace, isLast ? call.context().charge() : null)
+                .ofService(vat.program.equals(Surroundings.SERVICE));
     }
 
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {

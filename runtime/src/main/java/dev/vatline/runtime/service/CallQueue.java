@@ -1,6 +1,5 @@
 package dev.vatline.runtime.service;
 
-import java.util.UUID;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

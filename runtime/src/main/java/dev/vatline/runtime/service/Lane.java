@@ -1,10 +1,9 @@
 package dev.vatline.runtime.service;
 
-import java.util.UUID;
-import dev.vatline.base.CallId;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Table;
+import dev.vatline.base.CallId;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
@@ -15,6 +14,7 @@ import dev.vatline.values.Values;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.UUID;
 
 /** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
 final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.Forwarder {

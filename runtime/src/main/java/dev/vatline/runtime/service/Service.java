@@ -1,6 +1,5 @@
 package dev.vatline.runtime.service;
 
-import java.util.UUID;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
@@ -10,6 +9,7 @@ import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import java.util.List;
+import java.util.UUID;
 
 /** The first object of a service's vat. Only hosts and the vat's other objects ever hold it. */
 public interface Service extends Remote {

@@ -147,9 +147,13 @@ class WorkersTest {
                 .limit(40)
                 .map(caller -> caller.await(caller.service(NAME, Archive.class, "lane " + lanes++)))
                 .toList();
-        List<Promise<byte[]>> results = archives.stream().map(archive -> archive.swap(new byte[50_000], 1)).toList();
+        List<Promise<byte[]>> results = archives.stream()
+                .map(archive -> archive.swap(new byte[50_000], 1))
+                .toList();
         world.runUntil(() -> results.stream().allMatch(Promise::isSettled), PATIENCE);
-        assertThat(results).flatMap(result -> result.failure().stream().toList()).isEmpty();
+        assertThat(results)
+                .flatMap(result -> result.failure().stream().toList())
+                .isEmpty();
         assertThat(runs).isEqualTo(40);
     }
 

@@ -1,0 +1,35 @@
+package dev.vatline.kernel.order;
+
+import static dev.vatline.wire.session.Fingerprint.mix;
+
+import dev.vatline.base.CallId;
+import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the messages that one opening of a kernel sends. Only a service uses that, but a sender cannot tell which references lead to one. */
+public final class CallIds {
+    private final Store store;
+    private long prefix;
+    private long count;
+
+    CallIds(Store store) {
+        this.store = store;
+    }
+
+    /** The count starts again with each opening. A simulated process draws the same secrets again, so the rows go into the prefix too. */
+    public void open(long secret) {
+        prefix = mix(mix(secret, store.nextSerial()), store.timeMillis());
+    }
+
+    /** The first of so many, or null while a node of release 0.4.0 may have to read it. */
+    @Nullable
+    CallId take(int messages) {
+        if (store.version() < Versions.SECOND) {
+            return null;
+        }
+        count += messages;
+        return new CallId(prefix, Names.of(store.kernel(), count - messages, Names.Kind.RECORD));
+    }
+}
