@@ -220,7 +220,7 @@ public record Scheduler(
         }
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
             resume(vat, pacing.continuations.pop(object, pace.continuations), false);
-        } else if (!turns.tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
+        } else if (!parking.putsOff(vat, pacing.calls.get(object, pace.calls.head()))) {
             Call call = pacing.calls.pop(object, pace.calls);
             deliver(vat, call);
             if (vat.notices.tail() > noticesBefore
@@ -234,7 +234,7 @@ public record Scheduler(
     }
 
     private void read(Vat vat, Mail mail) {
-        if (mail instanceof Mail.Delivery(Call call) && turns.tellsFirst(vat, call)) {
+        if (mail instanceof Mail.Delivery(Call call) && parking.putsOff(vat, call)) {
             return;
         }
         if (mail instanceof Mail.Resume(long object) && parking.drain(vat, object)) {
@@ -264,6 +264,7 @@ public record Scheduler(
             case Mail.Due(long continuation) -> resume(vat, continuation, true);
             case Mail.NextRequest turn -> protocol.hostCallers.giveTurn(turn);
             case Mail.Resume _ -> {}
+            case Mail.ResumeAll all -> parking.wakeSome(vat, all);
             case Mail.RetryParked retry -> parking.parkedTurns.retrySome(retry);
         }
     }

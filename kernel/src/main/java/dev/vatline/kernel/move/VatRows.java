@@ -192,6 +192,7 @@ public final class VatRows {
 
     /** Deletes a page of the rows of a vat that has left, and returns whether all are gone. */
     boolean clearDeparted(MoveOut move) {
+        parking.forget(move.vat);
         return clear(move.vat, move.walk, key -> {
             if (Space.of(key) == Space.EXPORTS) {
                 protocol.homes.noteDeparted(Key.of(key).major(), move.vat);

@@ -27,6 +27,13 @@ public final class CLists {
     /** How many entries there are of each kind. */
     public record Sizes(long objects, long unresolved, long settled) {}
 
+    /** Hears of an entry that has just been given its outcome. */
+    public interface SettledListener {
+        void settled(long holder, long promise);
+    }
+
+    public SettledListener whenSettled = (holder, promise) -> {};
+
     final Drops drops = new Drops(this::addLot);
 
     private final Store store;
@@ -179,6 +186,7 @@ public final class CLists {
         entry.outcome = outcome;
         settled++;
         mention(holder, outcome.references());
+        whenSettled.settled(holder, entry.handle.name);
         doubt(holder, entry.handle.name);
     }
 

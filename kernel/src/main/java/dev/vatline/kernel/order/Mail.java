@@ -28,6 +28,9 @@ public sealed interface Mail {
     /** What waits behind a parked turn, at one of the vat's objects, may be able to go on. */
     record Resume(long object) implements Mail {}
 
+    /** As {@link Resume}, for all of the vat's objects from this one up. It is written from version 5 on. */
+    record ResumeAll(long fromObject) implements Mail {}
+
     /** For the system vat: a program's parked turns are to run again, from this id up. */
     record RetryParked(String program, long fromId) implements Mail {}
 
@@ -48,6 +51,7 @@ public sealed interface Mail {
                 out.tag(4).text(program).name(fromId);
             case Due(long continuation) -> out.tag(5).name(continuation);
             case NextRequest(long flow, long position) -> out.tag(6).name(flow).name(position);
+            case ResumeAll(long fromObject) -> out.tag(7).name(fromObject);
         }
     }
 
@@ -61,6 +65,7 @@ public sealed interface Mail {
             case 4 -> new RetryParked(in.text(), in.name());
             case 5 -> new Due(in.name());
             case 6 -> new NextRequest(in.name(), in.name());
+            case 7 -> new ResumeAll(in.name());
             default -> throw Decoder.unknown("mail", tag);
         };
     }

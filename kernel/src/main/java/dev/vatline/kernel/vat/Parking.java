@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -71,6 +72,7 @@ public final class Parking {
     }
 
     private static final long SEVERAL = Names.NONE;
+    private static final int STEP_STALLS = 64;
 
     public final ParkedTurns parkedTurns;
     public final Queues<Call> calls;
@@ -88,6 +90,8 @@ public final class Parking {
 
     /** By vat and promise: how many stalled steps awaited it. See also {@link #followerKey}. */
     private final Table<Long> awaited;
+
+    private final PrunedCalls prunedCalls;
 
     public Parking(
             Store store,
@@ -111,6 +115,7 @@ public final class Parking {
         calls = new Queues<>(stalledCalls);
         steps = new Queues<>(store.table(Space.STALLED_STEPS, StalledStep::write, StalledStep::read));
         awaited = store.table(Space.STALLED_PROMISES, (count, out) -> out.number(count), Decoder::number);
+        prunedCalls = new PrunedCalls(awaited, protocol.clists);
     }
 
     /** Every parked turn. */
@@ -137,6 +142,14 @@ public final class Parking {
     public long[] via(long object, long index) {
         Call call = stalledCalls.peek(object, index);
         return call == null ? Via.NONE : Via.promises(call.via());
+    }
+
+    /**
+     * Returns whether a call must stay where it is for another step: the waiters of its promises go first, or it is not yet
+     * known whether it follows a stalled step.
+     */
+    public boolean putsOff(Vat vat, Call call) {
+        return turns.tellsFirst(vat, call) || (needsSearch(call) && !prunedCalls.search(vat.id, call.target()));
     }
 
     /** Delivers a call to one of a program's objects, now or later. */
@@ -206,7 +219,7 @@ public final class Parking {
         boolean isCallNext = parked == null ? stall.steps.isEmpty() : parked.isCall;
         if (parked != null && parked.decision == ParkedTurns.Decision.FAIL) {
             failParked(vat, stall, parked);
-        } else if (isCallNext && call != null && turns.tellsFirst(vat, call)) {
+        } else if (isCallNext && call != null && putsOff(vat, call)) {
             return true;
         } else if (isCallNext && call != null && !followsStalledStep(vat, call)) {
             runCall(vat, stall, call);
@@ -259,8 +272,23 @@ public final class Parking {
         }
     }
 
+    /** Wakes a page of a vat's stalls, and posts the rest. */
+    public void wakeSome(Vat vat, Mail.ResumeAll mail) {
+        long[] objects = stalls.minors(vat.id, mail.fromObject(), STEP_STALLS);
+        wakeEach(vat, objects);
+        if (objects.length == STEP_STALLS) {
+            vats.post(vat.id, new Mail.ResumeAll(objects[STEP_STALLS - 1] + 1));
+        }
+    }
+
+    /** Drops what is in memory of a vat that is no longer here. */
+    public void forget(long vat) {
+        prunedCalls.forget(vat);
+    }
+
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
     public boolean dismantle(Vat vat) {
+        forget(vat.id);
         long[] objects = stalls.minors(vat.id, 0, 1);
         for (long object : objects) {
             Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
@@ -411,13 +439,17 @@ public final class Parking {
         return call;
     }
 
+    private boolean needsSearch(Call call) {
+        return awaited.size() > 0 && Via.contains(call.via(), Via.PRUNED);
+    }
+
     private boolean followsStalledStep(Vat vat, Call call) {
         if (awaited.size() == 0) {
             return false;
         }
-        // A pruned list has lost promises that have retired, so the call may have come through any.
-        long[] candidates =
-                Via.contains(call.via(), Via.PRUNED) ? awaited.minors(vat.id, 0, Integer.MAX_VALUE) : call.via();
+        long[] candidates = needsSearch(call)
+                ? Via.join(call.via(), new long[] {prunedCalls.found(vat.id, call.target())})
+                : call.via();
         for (long promise : Via.promises(candidates)) {
             Outcome outcome = awaited.peek(vat.id, promise) == null ? null : protocol.clists.outcome(vat.id, promise);
             if (outcome instanceof Outcome.Reference(long object) && object == call.target()) {
@@ -448,6 +480,7 @@ public final class Parking {
         protocol.clists.mention(vat.id, promises);
         for (long promise : promises) {
             awaited.put(vat.id, promise, Objects.requireNonNullElse(awaited.peek(vat.id, promise), 0L) + 1);
+            prunedCalls.review(vat.id, promise);
         }
     }
 
@@ -470,10 +503,17 @@ public final class Parking {
             wake(vat, target);
         }
         Long follower = awaited.remove(vat.id, followerKey(promise));
-        if (follower != null) {
-            long[] objects = follower == SEVERAL ? stalls.minors(vat.id, 0, Integer.MAX_VALUE) : new long[] {follower};
-            Arrays.stream(objects).filter(object -> !isOfOneStep(object)).forEach(object -> wake(vat, object));
+        if (follower != null && follower != SEVERAL) {
+            wake(vat, follower);
+        } else if (follower != null && store.version() < Versions.SECOND) {
+            wakeEach(vat, stalls.minors(vat.id, 0, Integer.MAX_VALUE));
+        } else if (follower != null && !vat.isEnding) {
+            vats.post(vat.id, new Mail.ResumeAll(Names.NONE));
         }
+    }
+
+    private void wakeEach(Vat vat, long[] objects) {
+        Arrays.stream(objects).filter(object -> !isOfOneStep(object)).forEach(object -> wake(vat, object));
     }
 
     private Stall stall(Vat vat, long object) {

@@ -36,6 +36,7 @@ public final class Machine {
     private long connectionCount;
     private long commits;
     private boolean isCrawling;
+    private long budgetRows = Long.MAX_VALUE;
 
     Machine(Rig rig, int id, Settings settings, Rig.Cast cast) {
         this.rig = rig;
@@ -73,11 +74,26 @@ public final class Machine {
         isCrawling = true;
     }
 
+    /** As {@link #crawl}, and fails any piece of work or request that reads and writes more rows than this. */
+    public void crawlWithin(long mostRows) {
+        crawl();
+        budgetRows = mostRows;
+    }
+
+    private void withinBudget(Runnable work) {
+        long before = rows.reads() + rows.writes();
+        work.run();
+        long touched = rows.reads() + rows.writes() - before;
+        if (touched > budgetRows) {
+            throw new AssertionError("one step of kernel " + id + " read and wrote " + touched + " rows");
+        }
+    }
+
     /** Does something to the kernel, if it is up, and lets it work afterwards. */
     public void use(Consumer<Kernel> action) {
         if (isUp()) {
             kernel.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
-            action.accept(kernel);
+            withinBudget(() -> action.accept(kernel));
             wakeAfter(0);
         }
     }
@@ -139,7 +155,7 @@ public final class Machine {
             rig.clock.after(millis, () -> {
                 if (wakeAtMillis == atMillis) {
                     wakeAtMillis = Long.MAX_VALUE;
-                    step();
+                    withinBudget(this::step);
                 }
             });
         }
