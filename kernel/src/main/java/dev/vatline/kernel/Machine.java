@@ -486,6 +486,7 @@ final class Machine implements Kernel {
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED, RELAY, REQUEST -> protocol.router.release(task);
             case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());
+            case LOST_POSITIONS, LOST_RELAYS -> protocol.repairing.sweep(task);
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();

@@ -78,14 +78,10 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
         }
     }
 
-    /** Strands the frames that were relayed to a kernel which has been abandoned. */
-    void giveUpOn(int peer) {
-        for (long position : gate.relayedTo(peer)) {
-            finish(
-                    position,
-                    gate.endRelay(position).earlier(),
-                    new MoveFrame.Reached(Position.NONE, Names.NONE, peer, true));
-        }
+    /** Strands a frame that was relayed to a kernel which has been given up. */
+    void giveUp(long position) {
+        MoveFrame.Relayed relayed = gate.endRelay(position);
+        finish(position, relayed.earlier(), new MoveFrame.Reached(Position.NONE, Names.NONE, relayed.kernel(), true));
     }
 
     /** Sends on an answer whose copies have been admitted here. Answers keep no order. */

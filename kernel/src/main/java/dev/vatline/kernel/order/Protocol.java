@@ -108,6 +108,6 @@ public final class Protocol {
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);
         router = new Router(store.kernel(), detours, moves, links, gate, seams, this, forwarding, mailboxes);
-        repairing = new Repairing(store, this);
+        repairing = new Repairing(store, agenda, this);
     }
 }

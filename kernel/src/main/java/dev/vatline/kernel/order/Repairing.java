@@ -1,5 +1,9 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.Gate;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.base.Versions;
+import java.util.OptionalLong;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
@@ -19,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */
 public final class Repairing {
     private final int self;
+    private final Store store;
+    private final Agenda agenda;
     private final Protocol protocol;
     private final Table<Long> lastBatch;
 
-    Repairing(Store store, Protocol protocol) {
+    Repairing(Store store, Agenda agenda, Protocol protocol) {
+        this.store = store;
+        this.agenda = agenda;
         this.self = store.kernel();
         this.protocol = protocol;
         lastBatch = store.table(Space.LAST_REPAIR, (id, out) -> out.number(id), Decoder::number);
@@ -57,6 +65,18 @@ public final class Repairing {
             protocol.router.endStep();
         }
         return true;
+    }
+
+    /** Takes a page of the gate through what a loss calls for. Before version 5 no task can stand for the rest, which then follows at once. */
+    public void sweep(Agenda.Task task) {
+        Gate gate = protocol.detours.gate();
+        OptionalLong rest = OptionalLong.of(task.subject());
+        do {
+            rest = task.kind() == Agenda.Kind.LOST_POSITIONS
+                    ? gate.releaseAfterLost(rest.getAsLong())
+                    : gate.findLostRelays(rest.getAsLong(), protocol.detours::giveUp);
+        } while (rest.isPresent() && store.version() < Versions.SECOND);
+        rest.ifPresent(from -> agenda.add(task.kind(), from));
     }
 
     private void apply(Repair repair) {
@@ -139,7 +159,8 @@ public final class Repairing {
     private void giveUpOn(int kernel, boolean hasRelays) {
         protocol.homes.forgetHints();
         protocol.links.giveUpOn(kernel, hasRelays);
-        protocol.detours.giveUpOn(kernel);
+        sweep(new Agenda.Task(Agenda.Kind.LOST_POSITIONS, Position.of(kernel, 0)));
+        sweep(new Agenda.Task(Agenda.Kind.LOST_RELAYS, Position.NONE));
         protocol.retirement.notePassed(self);
     }
 

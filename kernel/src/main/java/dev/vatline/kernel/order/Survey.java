@@ -130,6 +130,9 @@ public final class Survey extends Tally {
     /** Whether a frame that an abandoned kernel relayed has yet to reach its object. Its sender cannot tell. */
     private boolean hasLateRelays;
 
+    /** Whether a frame that was relayed to an abandoned kernel has yet to be stranded. */
+    private boolean hasLostRelays;
+
     public Survey(Set<Integer> abandoned) {
         this.abandoned = abandoned;
         paths = new PathSurvey(abandoned);
@@ -204,7 +207,7 @@ public final class Survey extends Tally {
         undecidedCalls.keySet().removeAll(verdicts);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(excessWeights(), links, paths, this::add);
-        boolean mustWait = weigh() || hasLateRelays;
+        boolean mustWait = weigh() || hasLateRelays || hasLostRelays;
         mustWait |= paths.finish(links.seams(), this::add);
         loose.forEach(this::announce);
         for (int id : lastBatches.keySet()) {
@@ -410,6 +413,7 @@ public final class Survey extends Tally {
             case MoveFrame.Undone undone -> named(undone.call());
             case MoveFrame.Forget(long name) -> usedTickets.add(name);
             case MoveFrame.Relayed relayed -> {
+                hasLostRelays |= abandoned.contains(relayed.kernel());
                 follow(kernel, Fence.of(envelope.position()));
                 follow(relayed.kernel(), Fence.of(relayed.position()));
             }

@@ -35,7 +35,11 @@ public final class Agenda {
         /** A position whose frame has passed at the end of a detour, and that frames were parked for. */
         RELAY,
         /** The position of a request to the host, whose caller has its next turn. */
-        REQUEST
+        REQUEST,
+        /** The position from which to look for frames that wait for its sender's lost ones. From version 5 on. */
+        LOST_POSITIONS,
+        /** The position from which to look for frames that were relayed to a lost kernel. From version 5 on. */
+        LOST_RELAYS
     }
 
     /** One piece of work. */

@@ -93,6 +93,16 @@ public final class Table<V> {
         return slot == null ? null : slot.value;
     }
 
+    /** A row to look at once. It does not stay in memory, and its large arrays must not be used. */
+    public @Nullable V skim(Key key) {
+        Slot<V> slot = cache.get(key.major(), key.minor());
+        if (slot != null) {
+            return slot.value;
+        }
+        byte[] bytes = store.rows().get(Key.toBytes(space, key.major(), key.minor()));
+        return bytes == null ? null : reader.apply(UnreadBlob.open(bytes, _ -> new byte[0]));
+    }
+
     /** A row to change in place. */
     public @Nullable V edit(long major, long minor) {
         Slot<V> slot = find(major, minor);

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.stream;
 
+import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -38,6 +40,7 @@ public final class Gate {
     private static final long STUCK_MILLIS = 2_000;
 
     private static final int STUCK_FRAMES_AT_ONCE = 256;
+    private static final int STEP_ROWS = 256;
 
     /** A line whose oldest frame has changed this recently may be moving again. */
     private static final long MOVING_MILLIS = 100;
@@ -106,6 +109,9 @@ public final class Gate {
 
     /** By sender. Each is extended until the link's oldest frame passes. */
     private final Map<Integer, StuckFrames> stuckFrames = new HashMap<>();
+
+    /** By sender: where {@link #isReleasingAfter} goes on. */
+    private final Map<Integer, Long> lookedUpTo = new HashMap<>();
 
     /** How many tasks for the gate this leader has put on the agenda and not yet run. */
     private long releases;
@@ -201,15 +207,27 @@ public final class Gate {
         return (MoveFrame.Relayed) standIn.envelope.frame();
     }
 
-    /** The positions that wait for word from a kernel that their frames were relayed to. */
-    public long[] relayedTo(int kernel) {
-        return parked.allKeys().stream()
-                .mapToLong(Key::major)
-                .filter(position -> {
-                    MoveFrame.Relayed relayed = relayed(position);
-                    return relayed != null && relayed.kernel() == kernel;
-                })
-                .toArray();
+    /**
+     * Looks through a page of the parked frames, for those that wait for word from a kernel which has been given up.
+     *
+     * @return the position to go on from, if there may be more
+     */
+    public OptionalLong findLostRelays(long from, LongConsumer found) {
+        List<Key> page = parked.keys(new Key(from, 0), Key.END, STEP_ROWS);
+        for (Key key : page) {
+            if (Objects.requireNonNull(parked.skim(key)).envelope.frame() instanceof MoveFrame.Relayed relayed
+                    && abandonments.isRepaired(relayed.kernel())) {
+                found.accept(key.major());
+            }
+        }
+        return rest(page);
+    }
+
+    /** Releases a page of the frames that wait for what one kernel never delivered. It returns as {@link #findLostRelays} does. */
+    public OptionalLong releaseAfterLost(long from) {
+        List<Key> page = obstaclesFrom(from);
+        awaitedPositions(page).filter(this::isLost).forEach(position -> schedule(Agenda.Kind.POSITION, position));
+        return rest(page);
     }
 
     /** What a frame that has just left the gate must follow, at the kernel that it is relayed to. */
@@ -226,9 +244,17 @@ public final class Gate {
         return Math.min(parked.size(), releases * Grants.FRAMES_PER_RELEASE);
     }
 
-    /** Whether a parked frame waits only for its turn, since the one of {@code sender} that it follows has passed. */
+    /**
+     * Whether a parked frame may wait only for its turn, since the one of {@code sender} that it follows has passed. Each call
+     * looks through one more page, and only the last can say no.
+     */
     boolean isReleasingAfter(int sender) {
-        return awaitedPositions(sender).anyMatch(this::hasPassed);
+        List<Key> page = obstaclesFrom(Objects.requireNonNullElse(lookedUpTo.remove(sender), Position.of(sender, 0)));
+        if (awaitedPositions(page).anyMatch(this::hasPassed)) {
+            return true;
+        }
+        rest(page).ifPresent(next -> lookedUpTo.put(sender, next));
+        return lookedUpTo.containsKey(sender);
     }
 
     long parkedFrames(int sender) {
@@ -251,17 +277,22 @@ public final class Gate {
         return isLost(position) || abandonments.isStranded(store.kernel(), position);
     }
 
-    /** Strands the frames that wait for what an abandoned kernel never delivered, now and from now on. */
+    /** From now on, strands the frames that follow what an abandoned kernel never delivered. See {@link #releaseAfterLost}. */
     void giveUpOn(int kernel, boolean hasRelays) {
         abandonments.put(kernel, hasRelays ? Abandonments.Stage.RELAYS_LEFT : Abandonments.Stage.GIVEN_UP);
-        awaitedPositions(kernel).filter(this::isLost).forEach(position -> schedule(Agenda.Kind.POSITION, position));
     }
 
-    private LongStream awaitedPositions(int sender) {
-        Key from = new Key(Position.of(sender, 0), 0);
-        return obstacles.keys(from, new Key(Position.last(sender), 0), Integer.MAX_VALUE).stream()
-                .filter(key -> key.minor() == FOR_POSITION)
-                .mapToLong(Key::major);
+    private List<Key> obstaclesFrom(long position) {
+        return obstacles.keys(new Key(position, 0), new Key(Position.last(Position.sender(position)), 0), STEP_ROWS);
+    }
+
+    private static LongStream awaitedPositions(List<Key> obstacles) {
+        return obstacles.stream().filter(key -> key.minor() == FOR_POSITION).mapToLong(Key::major);
+    }
+
+    /** The keys that matter have the lowest minor, so a page may end among those of one position. */
+    private static OptionalLong rest(List<Key> page) {
+        return page.size() < STEP_ROWS ? OptionalLong.empty() : OptionalLong.of(page.getLast().major() + 1);
     }
 
     private boolean isLost(long position) {

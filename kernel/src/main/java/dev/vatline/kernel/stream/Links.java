@@ -190,12 +190,12 @@ public final class Links {
         return frames;
     }
 
-    /** Whether frames that follow those of {@code peer} are still leaving the gate. */
+    /** Whether frames that follow those of {@code peer} may still be leaving the gate. */
     public boolean isReleasingAfter(int peer) {
         return gate.isReleasingAfter(peer);
     }
 
-    /** Lets the frames that wait for an abandoned kernel's lost ones leave the gate, stranded. */
+    /** Has the frames that follow an abandoned kernel's lost ones stranded as they leave the gate. */
     public void giveUpOn(int peer, boolean hasRelays) {
         if (abandonments.has(peer)) {
             gate.giveUpOn(peer, hasRelays);
