@@ -81,6 +81,8 @@ public final class Hosting {
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
+        protocol.connections.isStopped = moves::isStopped;
+        protocol.connections.isAwaited = moves::isAwaited;
         meters = new VatMeters(vats, agenda);
         heap = new Heap(store, settings, moves, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);

@@ -137,6 +137,10 @@ public record Arriving(
         boolean isCleared = move.phase != Phase.DISCARDING || rows.discardCopy(move.vat, move.walk);
         if (isCleared && !protocol.retirement.reviewKept(move.vat)) {
             moves.arriving.remove(move.vat);
+            if (move.phase == Phase.DISCARDING) {
+                // Its source may have been lost after handing over some waits for room.
+                protocol.connections.reviewAll(move.vat);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -29,6 +30,9 @@ import java.util.stream.Collectors;
 public final class RowShipping {
     /** The vat's calls wait for these, so they go faster than the rest. */
     private static final int WAITING_PAGES = 64;
+
+    /** How many waits for room go in one step. */
+    private static final int STEP_WAITS = 512;
 
     /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
     private static final int PUBLISHED_OBJECTS = 8;
@@ -104,13 +108,36 @@ public final class RowShipping {
             move.walk.space = VatRows.WAITING.indexOf(Space.NOTICES);
         }
         rows.walk(move.vat, VatRows.WAITING, move.walk, bytes, key -> handOver(move, key));
+        if (hasWaitsToSend(move)) {
+            sendWaits(move);
+        }
         flush(move);
     }
 
     boolean hasWaiting(MoveOut move) {
         return move.walk.space < VatRows.WAITING.size()
                 || store.tableOf(Space.NOTICES).minors(move.vat, 0, 1).length > 0
-                || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0;
+                || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0
+                || hasWaitsToSend(move);
+    }
+
+    /** Before version 5, all of a vat's waits for room must go in its cut. */
+    boolean canSendWaits(long vat) {
+        return store.version() >= Versions.SECOND || !protocol.connections.hasMoreWaits(vat, (int) rows.mostSeams);
+    }
+
+    private boolean hasWaitsToSend(MoveOut move) {
+        return store.version() >= Versions.SECOND && protocol.connections.hasMoreWaits(move.vat, STEP_WAITS);
+    }
+
+    private void sendWaits(MoveOut move) {
+        for (long connection : protocol.connections.of(move.vat)) {
+            byte[] waits = protocol.connections.handOverWaits(move.vat, (int) connection, STEP_WAITS);
+            if (waits.length > 0) {
+                copy(move, new CopiedRow(Key.toBytes(Space.CONNECTION_WAITERS, move.vat, connection), waits));
+                return;
+            }
+        }
     }
 
     /** Whether the heap has room to send all of a vat's kept chains in one step, as its cut does. */

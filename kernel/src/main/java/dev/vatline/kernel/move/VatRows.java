@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
@@ -186,6 +187,9 @@ public final class VatRows {
             case CONNECTIONS ->
                 protocol.connections.takeOver(
                         vat, (int) Key.of(row.key()).minor(), Objects.requireNonNull(row.value()));
+            case CONNECTION_WAITERS ->
+                protocol.connections.takeOverWaits(
+                        vat, (int) Key.of(row.key()).minor(), new Decoder(Objects.requireNonNull(row.value())));
             default -> store.tableOf(space).putEncoded(Key.of(row.key()), row.value());
         }
     }

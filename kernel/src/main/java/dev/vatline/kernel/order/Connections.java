@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.LongPredicate;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -93,6 +94,11 @@ public final class Connections {
     }
 
     public Observer observer = Observer.NONE;
+
+    /** Whether a vat has stopped to leave this kernel, and whether one is being copied to it. */
+    public LongPredicate isStopped = vat -> false;
+
+    public LongPredicate isAwaited = vat -> false;
 
     private final Store store;
     private final Caps caps;
@@ -222,13 +228,53 @@ public final class Connections {
         Connection row = Objects.requireNonNull(connections.edit(vat, connection));
         Encoder out = new Encoder(64).number(row.undeliveredBytes).flag(row.isCut);
         row.window.write(out);
-        while (!row.wantingRoom.isEmpty()) {
+        takeWaits(row, Integer.MAX_VALUE, out);
+        clear(row);
+        tell(vat, connection, row);
+        return out.finish();
+    }
+
+    /** Whether more than {@code most} of a vat's promises wait for room. It reads up to that many keys. */
+    public boolean hasMoreWaits(long vat, int most) {
+        int left = most;
+        for (long connection : of(vat)) {
+            Connection row = Objects.requireNonNull(connections.peek(vat, connection));
+            left -= waiters.names(row.wantingRoom, 0, left + 1).length;
+            if (left < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes the oldest of a stopped vat's waits for room, for {@link #takeOverWaits} at its target. They go ahead of {@link #handOver}. */
+    public byte[] handOverWaits(long vat, int connection, int most) {
+        Encoder out = new Encoder();
+        takeWaits(Objects.requireNonNull(connections.edit(vat, connection)), most, out);
+        return out.finish();
+    }
+
+    /** None of them is given room before the vat has arrived. */
+    public void takeOverWaits(long vat, int connection, Decoder handedOver) {
+        Connection row = connections.editOrAdd(vat, connection, Connection::new);
+        while (handedOver.remaining() > 0) {
+            waiters.add(row.wantingRoom, handedOver.name());
+        }
+    }
+
+    /** Tells whoever waits for the present state of any of a vat's connections. */
+    public void reviewAll(long vat) {
+        for (long each : of(vat)) {
+            review(vat, (int) each, Objects.requireNonNull(connections.edit(vat, each)));
+        }
+    }
+
+    private void takeWaits(Connection row, int most, Encoder out) {
+        for (int i = 0; i < most && !row.wantingRoom.isEmpty(); i++) {
             long promise = Objects.requireNonNull(waiters.pop(row.wantingRoom));
             places.awaitAnswer(promise);
             out.name(promise);
         }
-        clear(vat, connection, row);
-        return out.finish();
     }
 
     /** Takes the row of a leaving vat's sweep, if it has one. That must reach its target ahead of its connections. */
@@ -245,17 +291,17 @@ public final class Connections {
         row.undeliveredBytes = in.number();
         row.isCut = in.flag();
         row.window = Window.read(in);
-        while (in.remaining() > 0) {
-            waiters.add(row.wantingRoom, in.name());
-        }
-        review(vat, connection, row);
+        takeOverWaits(vat, connection, in);
+        tell(vat, connection, row);
     }
 
     /** Stops counting for a vat that has ended, since credits may no longer find it. */
     public void end(long vat) {
         sweeps.remove(vat, 0);
         for (long connection : of(vat)) {
-            clear(vat, (int) connection, Objects.requireNonNull(connections.edit(vat, connection)));
+            Connection row = Objects.requireNonNull(connections.edit(vat, connection));
+            clear(row);
+            tell(vat, (int) connection, row);
         }
     }
 
@@ -336,9 +382,7 @@ public final class Connections {
             return;
         }
         sweeps.remove(vat, 0);
-        for (long each : of(vat)) {
-            review(vat, (int) each, Objects.requireNonNull(connections.edit(vat, each)));
-        }
+        reviewAll(vat);
     }
 
     public void cancelAwaitCut(long vat, int connection, long continuation) {
@@ -388,11 +432,10 @@ public final class Connections {
         }
     }
 
-    private void clear(long vat, int connection, Connection row) {
+    private static void clear(Connection row) {
         row.undeliveredBytes = 0;
         row.isCut = false;
         row.window = new Window();
-        review(vat, connection, row);
     }
 
     /** Resolves a wait for room. Its promise is in the kernel that made it, which the vat may have left. */
@@ -437,8 +480,15 @@ public final class Connections {
                 || (connection == Charge.SESSION ? links.isBehind(vat) : links.isBehind(vat, kernel));
     }
 
-    /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */
+    /** As {@link #tell}, unless the vat's waits may be in two kernels. The target tells them, in their order, at the cut. */
     private void review(long vat, int connection, Connection row) {
+        if (!isStopped.test(vat) && (row.wantingRoom.isEmpty() || !isAwaited.test(vat))) {
+            tell(vat, connection, row);
+        }
+    }
+
+    /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */
+    private void tell(long vat, int connection, Connection row) {
         if (row.isCut && sweepOf(vat) != null) {
             return;
         }
