@@ -32,7 +32,7 @@ public final class RowShipping {
     private static final int WAITING_PAGES = 64;
 
     /** How many waits for room go in one step. */
-    private static final int STEP_WAITS = 512;
+    private static final int STEP_WAITS = 256;
 
     /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
     private static final int PUBLISHED_OBJECTS = 8;

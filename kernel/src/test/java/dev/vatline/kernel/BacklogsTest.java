@@ -1,0 +1,273 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.LongStepsTest.count;
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
+import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
+class BacklogsTest {
+    private static final int MANY = 6000;
+    private static final int BUDGET_ROWS = 2500;
+
+    private final Script script = new Script(
+            Settings.DEFAULT.with(new Caps(2 << 20, 1L << 30, 1L << 30, 1L << 30, 100_000).forHeap(20 << 20, 1)));
+    private final Caller client = script.client;
+
+    BacklogsTest() {
+        script.on("make", play -> play.returns(play.makeObject()));
+        script.on("park", Play::parks);
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.on("lend", play -> play.returns(play.delivery.state().references()[0]));
+        script.on("round", play -> play.tell(play.self(), "keep", play.call(play.self(), value("lend"))));
+        script.on("use", play -> play.tell(play.delivery.state().references()[0], "call"));
+        script.on("nothing", _ -> {});
+    }
+
+    @Test
+    void aCallThroughALongPathPassesManyStalledSteps() {
+        long carol = script.vat("carol", 2);
+        long pool = lendOften(script.vat("pool", 1), carol);
+        stallSteps(make(carol), pool);
+        withinBudget(2);
+
+        client.tell(pool, "use");
+        script.settle();
+
+        assertThat(script.seen).containsExactly("call");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itFollowsAStepWhosePromiseComesToLeadToItsObjectAfterASearch(boolean stallsFirst) {
+        long carol = script.vat("carol", 2);
+        long pool = lendOften(script.vat("pool", 1), carol);
+        long other = make(carol);
+        Act.MakePromise late = client.makePromise();
+        Act.MakePromise sooner = client.makePromise();
+        script.on("race", play -> play.act(new Act.Await(
+                play.delivery.fresh(Names.Kind.RECORD), play.self(), value("step"),
+                play.delivery.message().references(), 1, Act.Await.NEVER)));
+        client.ask(other, "race", late.promise(), sooner.promise());
+        stallSteps(other, pool);
+        if (stallsFirst) {
+            client.send(new Act.Resolve(sooner.resolver(), Outcome.Data.NOTHING));
+        }
+        client.tell(pool, "use");
+        script.settle();
+        assertThat(script.seen).containsExactly("call");
+
+        client.resolve(late, carol);
+        script.settle();
+        client.tell(pool, "use");
+        script.settle();
+        assertThat(script.seen).containsExactly("call");
+
+        mend(2);
+        assertThat(script.seen).containsExactly("call", "step", "call");
+        script.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    void allObjectsWhoseCallsFollowedALostPromiseAreWoken(int version) {
+        raiseTo(version);
+        long carol = script.vat("carol", 2);
+        long pool = script.vat("pool", 1);
+        long[] pools = LongStream.range(0, 70).map(_ -> lendOften(make(pool), make(carol))).toArray();
+        Act.MakePromise lost = client.makePromise();
+        script.on("wait", play -> play.await(play.argument(0), value("park")));
+        client.ask(carol, "wait", lost.promise());
+        client.send(new Act.Resolve(lost.resolver(), Errors.outcomeLost()));
+        script.settle();
+        LongStream.of(pools).forEach(each -> client.tell(each, "use"));
+        script.settle();
+        assertThat(script.seen).isEmpty();
+
+        mend(2);
+
+        assertThat(script.seen).hasSize(pools.length);
+        script.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    void manyCallsThatFollowALostOneAreStranded(int version) {
+        raiseTo(version);
+        long carol = script.vat("carol", 2);
+        long bob = script.vat("bob", 0);
+        script.on("introduce", play -> IntStream.range(0, 500).forEach(_ -> {
+            play.tell(play.argument(0), "lost");
+            play.tell(play.argument(1), "meet", play.argument(0));
+        }));
+        script.on("meet", play -> play.tell(play.argument(0), "late"));
+        long ann = script.vat("ann", 1);
+        script.rig.network.freeze(1, 2, 1_000_000);
+        IntStream.range(0, MANY / 500).forEach(_ -> client.ask(ann, "introduce", carol, bob));
+        script.rig.clock.runFor(5000);
+        Machine machine = version == Versions.FIRST ? script.rig.machines.get(2) : withinBudget(2);
+        assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
+
+        machine.use(kernel -> kernel.abandon(1, true));
+        script.rig.clock.runFor(60_000);
+
+        assertThat(count(machine, Space.PARKED)).isZero();
+        assertThat(script.seen).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    void manyCallsThatWereRelayedToALostKernelAreStrandedThoughTheLeaderChanges(int version) {
+        raiseTo(version);
+        long carol = script.vat("carol", 2);
+        long bob = script.vat("bob", 0);
+        client.ask(bob, "keep", carol);
+        script.settle();
+        script.rig.network.freeze(2, 0, 20_000);
+        script.move(carol, 2, 1);
+        script.rig.clock.runFor(3000);
+        script.rig.network.freeze(2, 1, 1_000_000);
+        IntStream.range(0, MANY).forEach(_ -> client.tell(bob, "use"));
+        script.rig.clock.runFor(30_000);
+        Machine machine = version == Versions.FIRST ? script.rig.machines.get(2) : withinBudget(2);
+        assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
+
+        machine.use(kernel -> kernel.abandon(1, true));
+        script.rig.clock.runFor(5);
+        machine.crash(10);
+        script.rig.clock.runFor(60_000);
+
+        assertThat(count(machine, Space.PARKED)).isZero();
+        assertThat(count(machine, Space.STRANDED)).isGreaterThanOrEqualTo(MANY);
+    }
+
+    @Test
+    void manyWaitsForRoomMoveWithTheirVatAndEndInTheirOrder() {
+        raiseTo(Versions.SECOND);
+        long ann = script.vat("ann", 1);
+        long sink = script.vat("sink", 0);
+        Act.MakePromise queue = waitForRoom(ann);
+        Machine source = withinBudget(1);
+        Machine target = withinBudget(2);
+
+        long moved = script.move(ann, 1, 2);
+        script.rig.clock.runUntil("some had gone", () -> count(source, Space.CONNECTION_WAITERS) < MANY / 2);
+        source.crash(2000);
+        client.resolve(queue, sink);
+        script.rig.clock.runFor(1000);
+        assertThat(count(target, Space.CONNECTION_WAITERS)).isPositive();
+        assertThat(client.await(moved)).isInstanceOf(Outcome.Data.class);
+        script.settle();
+
+        assertThat(script.seen).isEqualTo(IntStream.range(0, MANY).mapToObj(i -> "room " + i).toList());
+        client.await(script.move(ann, 2, 1));
+        script.finish();
+    }
+
+    @Test
+    void theWaitsForRoomOfAVatThatWasLostInMidMoveGo() {
+        raiseTo(Versions.SECOND);
+        long ann = script.vat("ann", 1);
+        var _ = waitForRoom(ann);
+        Machine source = withinBudget(1);
+        Machine target = script.rig.machines.get(2);
+        script.move(ann, 1, 2);
+        script.rig.clock.runUntil("some had gone", () -> count(source, Space.CONNECTION_WAITERS) < MANY / 2);
+        source.crash(1_000_000);
+        script.rig.clock.runFor(1000);
+        assertThat(count(target, Space.CONNECTION_WAITERS)).isPositive();
+
+        target.use(kernel -> kernel.abandon(1, true));
+        script.rig.clock.runFor(60_000);
+
+        assertThat(count(target, Space.CONNECTION_WAITERS) + count(target, Space.CONNECTIONS)).isZero();
+    }
+
+    @Test
+    void beforeVersionFiveTheirVatStaysWhereItIs() {
+        long ann = script.vat("ann", 1);
+        Act.MakePromise queue = waitForRoom(ann);
+
+        assertThat(client.await(script.move(ann, 1, 2)).toString()).contains("MoveFailed", "waits for room");
+
+        client.resolve(queue, script.vat("sink", 0));
+        script.settle();
+        assertThat(script.seen).hasSize(MANY);
+    }
+
+    /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */
+    private Act.MakePromise waitForRoom(long vat) {
+        Act.MakePromise queue = client.makePromise();
+        script.on("fill", play -> play.act(new Act.Send(play.argument(0), padded("nothing", 100_000), Names.NONE)));
+        script.on("wait", play -> IntStream.range(play.number(), play.number() + 500).forEach(i -> {
+            long room = play.delivery.fresh(Names.Kind.PROMISE);
+            play.act(new Act.AwaitRoom(play.argument(0), room));
+            play.await(room, value("room " + i));
+        }));
+        IntStream.range(0, 15).forEach(_ -> client.ask(vat, "fill", queue.promise()));
+        IntStream.range(0, MANY / 500).forEach(lot -> client.ask(vat, "wait " + lot * 500, queue.promise()));
+        script.settle();
+        assertThat(script.seen).isEmpty();
+        return queue;
+    }
+
+    /** Parks an object, and has many of its steps become ready behind that. */
+    private void stallSteps(long object, long callee) {
+        Act.MakePromise queue = client.makePromise();
+        script.on("ask", play -> IntStream.range(0, 500)
+                .forEach(_ -> play.await(play.call(play.argument(0), value("nothing")), value("nothing"))));
+        IntStream.range(0, MANY / 500).forEach(_ -> client.ask(object, "ask", queue.promise()));
+        client.tell(object, "park");
+        script.settle();
+        client.resolve(queue, callee);
+        script.settle();
+        assertThat(script.kernel(2).census().stalledTurns()).isGreaterThan(MANY);
+    }
+
+    /** Leaves a pool with a promise for an object, whose path is so long that it has been pruned. Returns the pool. */
+    private long lendOften(long pool, long object) {
+        Act.MakePromise first = client.makePromise();
+        client.tell(pool, "keep", first.promise());
+        client.resolve(first, object);
+        IntStream.range(0, 100).forEach(_ -> client.ask(pool, "round"));
+        return pool;
+    }
+
+    private long make(long vat) {
+        return client.ask(vat, "make").references()[0];
+    }
+
+    private void mend(int id) {
+        script.on("park", _ -> {});
+        script.rig.machines.get(id).use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
+        script.settle();
+    }
+
+    private void raiseTo(int version) {
+        script.rig.machines.forEach(machine -> machine.use(kernel -> kernel.raiseVersion(version)));
+    }
+
+    private Machine withinBudget(int id) {
+        Machine machine = script.rig.machines.get(id);
+        machine.crash(10);
+        machine.crawlWithin(BUDGET_ROWS);
+        script.rig.clock.runFor(1000);
+        return machine;
+    }
+}
