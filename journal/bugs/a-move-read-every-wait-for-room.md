@@ -6,7 +6,7 @@ Found by: an independent test of the kernel, on real nodes.
 
 **Cause.** The cut took all the waits, and changed the place of each.
 
-**Fix.** From version 5 on they go ahead of the cut, 512 in a step. Neither kernel gives room to any of them in between, so they keep their order. A target of the last release would, so before version 5 a move with too many fails before its vat stops.
+**Fix.** From version 5 on they go ahead of the cut, 256 in a step. Neither kernel gives room to any of them in between, so they keep their order. A target of the last release would, so before version 5 a move with too many fails before its vat stops.
 
 **Cost.** The vat is stopped while they go.
 

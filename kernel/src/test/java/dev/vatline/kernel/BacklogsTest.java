@@ -31,7 +31,7 @@ class BacklogsTest {
     private final Caller client = script.client;
 
     BacklogsTest() {
-        script.on("make", play -> play.returns(play.makeObject()));
+        script.on("child", play -> play.returns(play.makeObject()));
         script.on("park", Play::parks);
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         script.on("lend", play -> play.returns(play.delivery.state().references()[0]));
@@ -61,9 +61,15 @@ class BacklogsTest {
         long other = make(carol);
         Act.MakePromise late = client.makePromise();
         Act.MakePromise sooner = client.makePromise();
-        script.on("race", play -> play.act(new Act.Await(
-                play.delivery.fresh(Names.Kind.RECORD), play.self(), value("step"),
-                play.delivery.message().references(), 1, Act.Await.NEVER)));
+        script.on(
+                "race",
+                play -> play.act(new Act.Await(
+                        play.delivery.fresh(Names.Kind.RECORD),
+                        play.self(),
+                        value("step"),
+                        play.delivery.message().references(),
+                        1,
+                        Act.Await.NEVER)));
         client.ask(other, "race", late.promise(), sooner.promise());
         stallSteps(other, pool);
         if (stallsFirst) {
@@ -90,7 +96,9 @@ class BacklogsTest {
         raiseTo(version);
         long carol = script.vat("carol", 2);
         long pool = script.vat("pool", 1);
-        long[] pools = LongStream.range(0, 70).map(_ -> lendOften(make(pool), make(carol))).toArray();
+        long[] pools = LongStream.range(0, 70)
+                .map(_ -> lendOften(make(pool), make(carol)))
+                .toArray();
         Act.MakePromise lost = client.makePromise();
         script.on("wait", play -> play.await(play.argument(0), value("park")));
         client.ask(carol, "wait", lost.promise());
@@ -112,10 +120,12 @@ class BacklogsTest {
         raiseTo(version);
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
-        script.on("introduce", play -> IntStream.range(0, 500).forEach(_ -> {
-            play.tell(play.argument(0), "lost");
-            play.tell(play.argument(1), "meet", play.argument(0));
-        }));
+        script.on(
+                "introduce",
+                play -> IntStream.range(0, 500).forEach(_ -> {
+                    play.tell(play.argument(0), "lost");
+                    play.tell(play.argument(1), "meet", play.argument(0));
+                }));
         script.on("meet", play -> play.tell(play.argument(0), "late"));
         long ann = script.vat("ann", 1);
         script.rig.network.freeze(1, 2, 1_000_000);
@@ -164,7 +174,8 @@ class BacklogsTest {
         long sink = script.vat("sink", 0);
         Act.MakePromise queue = waitForRoom(ann);
         Machine source = withinBudget(1);
-        Machine target = withinBudget(2);
+        // It takes whole packets, which hold many pages.
+        Machine target = script.rig.machines.get(2);
 
         long moved = script.move(ann, 1, 2);
         script.rig.clock.runUntil("some had gone", () -> count(source, Space.CONNECTION_WAITERS) < MANY / 2);
@@ -172,10 +183,14 @@ class BacklogsTest {
         client.resolve(queue, sink);
         script.rig.clock.runFor(1000);
         assertThat(count(target, Space.CONNECTION_WAITERS)).isPositive();
+        script.rig.clock.runUntil("all had gone", () -> count(source, Space.CONNECTION_WAITERS) == 0);
+        // From here on it takes whole packets too.
+        source.crawlWithin(Long.MAX_VALUE);
         assertThat(client.await(moved)).isInstanceOf(Outcome.Data.class);
         script.settle();
 
-        assertThat(script.seen).isEqualTo(IntStream.range(0, MANY).mapToObj(i -> "room " + i).toList());
+        assertThat(script.seen)
+                .isEqualTo(IntStream.range(0, MANY).mapToObj(i -> "room " + i).toList());
         client.await(script.move(ann, 2, 1));
         script.finish();
     }
@@ -196,7 +211,8 @@ class BacklogsTest {
         target.use(kernel -> kernel.abandon(1, true));
         script.rig.clock.runFor(60_000);
 
-        assertThat(count(target, Space.CONNECTION_WAITERS) + count(target, Space.CONNECTIONS)).isZero();
+        assertThat(count(target, Space.CONNECTION_WAITERS) + count(target, Space.CONNECTIONS))
+                .isZero();
     }
 
     @Test
@@ -215,11 +231,13 @@ class BacklogsTest {
     private Act.MakePromise waitForRoom(long vat) {
         Act.MakePromise queue = client.makePromise();
         script.on("fill", play -> play.act(new Act.Send(play.argument(0), padded("nothing", 100_000), Names.NONE)));
-        script.on("wait", play -> IntStream.range(play.number(), play.number() + 500).forEach(i -> {
-            long room = play.delivery.fresh(Names.Kind.PROMISE);
-            play.act(new Act.AwaitRoom(play.argument(0), room));
-            play.await(room, value("room " + i));
-        }));
+        script.on(
+                "wait",
+                play -> IntStream.range(play.number(), play.number() + 500).forEach(i -> {
+                    long room = play.delivery.fresh(Names.Kind.PROMISE);
+                    play.act(new Act.AwaitRoom(play.argument(0), room));
+                    play.await(room, value("room " + i));
+                }));
         IntStream.range(0, 15).forEach(_ -> client.ask(vat, "fill", queue.promise()));
         IntStream.range(0, MANY / 500).forEach(lot -> client.ask(vat, "wait " + lot * 500, queue.promise()));
         script.settle();
@@ -230,8 +248,10 @@ class BacklogsTest {
     /** Parks an object, and has many of its steps become ready behind that. */
     private void stallSteps(long object, long callee) {
         Act.MakePromise queue = client.makePromise();
-        script.on("ask", play -> IntStream.range(0, 500)
-                .forEach(_ -> play.await(play.call(play.argument(0), value("nothing")), value("nothing"))));
+        script.on(
+                "ask",
+                play -> IntStream.range(0, 500)
+                        .forEach(_ -> play.await(play.call(play.argument(0), value("nothing")), value("nothing"))));
         IntStream.range(0, MANY / 500).forEach(_ -> client.ask(object, "ask", queue.promise()));
         client.tell(object, "park");
         script.settle();
@@ -250,12 +270,15 @@ class BacklogsTest {
     }
 
     private long make(long vat) {
-        return client.ask(vat, "make").references()[0];
+        return client.ask(vat, "child").references()[0];
     }
 
     private void mend(int id) {
         script.on("park", _ -> {});
-        script.rig.machines.get(id).use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
+        script.rig
+                .machines
+                .get(id)
+                .use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
         script.settle();
     }
 

@@ -7,6 +7,7 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.Loop;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class CycleCollector {
                             .anyMatch(replica -> replica.group() == Charter.KEEPERS && replica.isServing())) {
                         Thread.ofPlatform().name("vatline-cycles").daemon().start(this::collect);
                     } else {
+                        node.skippedSearch = Optional.empty();
                         rest();
                     }
                 })));
@@ -55,6 +57,8 @@ final class CycleCollector {
             var search = new Cycles.Search(
                     new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
             Cycles found = Cycles.collect(probe, search, SHOWN);
+            node.skippedSearch =
+                    found.hasSearchedDeadlocks() ? Optional.empty() : Optional.of("too many promises are open");
             long objects = found.objectCount();
             if (found.deadlockCount() > 0) {
                 LOG.warn(
@@ -68,8 +72,10 @@ final class CycleCollector {
                 LOG.info("Collected {} that only cycles held", Words.count(objects, "object"));
             }
         } catch (IllegalStateException failure) {
+            node.skippedSearch = Optional.of(String.valueOf(failure.getMessage()));
             LOG.warn("Cycles were not collected this time: {}. See `vatline cycles --help`", failure.getMessage());
         } catch (RuntimeException bug) {
+            node.skippedSearch = Optional.of("it failed, as that node's log shows");
             LOG.error("The search for cycles failed", bug);
         } finally {
             rest();

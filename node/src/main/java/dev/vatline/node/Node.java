@@ -53,6 +53,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,9 @@ public final class Node implements Acceptor {
     private final ClientAcceptor clients;
     private final ClusterTime time;
     private final ClockComparison clocks;
+
+    /** Set by the {@link CycleCollector}. */
+    volatile Optional<String> skippedSearch = Optional.empty();
 
     private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
@@ -231,7 +235,8 @@ public final class Node implements Acceptor {
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(
-                (shard, done) -> done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk())),
+                (shard, done) ->
+                        done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk(), skippedSearch)),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -182,7 +183,7 @@ final class NodeLoop implements PeerRouter.Listener {
         }
     }
 
-    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, DiskReport disk) {
+    NodeReport report(ClusterTime time, Usage usage, boolean hasPast, DiskReport disk, Optional<String> skippedSearch) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
@@ -211,7 +212,8 @@ final class NodeLoop implements PeerRouter.Listener {
                         newest,
                         replicas.all().stream()
                                 .mapToInt(ReplicaHost::migratedVersion)
-                                .reduce(newest, Math::min)));
+                                .reduce(newest, Math::min)),
+                skippedSearch);
     }
 
     /** An order for a kernel that no longer runs here is dropped, and the map's leader gives another. */

@@ -10,6 +10,7 @@ import dev.vatline.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -34,6 +35,23 @@ class CyclesIT {
             }
 
             assertThat(client.await(ann.label("alive"))).isEqualTo("alive");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aSkippedSearchShowsInStatus() throws Exception {
+        ClusterPlan plan = ClusterPlan.of(3).replicas(1).settings("[tuning]\ncollect_cycles = '1s'");
+        try (LocalCluster cluster = LocalCluster.start(plan)) {
+            cluster.nodes().getLast().kill();
+            List<String> notices;
+            do {
+                Thread.sleep(Duration.ofMillis(100));
+                notices = cluster.health().notices().stream()
+                        .filter(notice -> notice.contains("skipped its last search"))
+                        .toList();
+            } while (notices.isEmpty());
+            assertThat(notices.getFirst()).contains("kernel", "vatline cycles");
         }
     }
 

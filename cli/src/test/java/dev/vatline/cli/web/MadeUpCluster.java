@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,8 @@ final class MadeUpCluster {
                 DiskReport.NONE,
                 new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
-                new VersionReport(Versions.FIRST, Versions.FIRST));
+                new VersionReport(Versions.FIRST, Versions.FIRST),
+                Optional.empty());
     }
 
     /** The first node's certificate has expired, and the second's soon will. */

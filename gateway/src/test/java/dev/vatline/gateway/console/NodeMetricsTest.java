@@ -15,6 +15,7 @@ import dev.vatline.node.telemetry.Vitals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,8 @@ class NodeMetricsTest {
                         new DiskReport(5, 100, List.of(new DiskReport.Stored(4, 60))),
                         clock,
                         Activity.NONE,
-                        new VersionReport(4, 4)),
+                        new VersionReport(4, 4),
+                        Optional.empty()),
                 mayName,
                 out);
         return out.toString();

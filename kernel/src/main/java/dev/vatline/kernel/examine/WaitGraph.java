@@ -56,9 +56,13 @@ public final class WaitGraph {
 
     private record Edge(Node waiter, Node on, long parts) {}
 
+    /** So many edges take about as much memory as a node. */
+    private static final int EDGES_PER_NODE = 4;
+
     private final Map<Key, Node> nodes = new TreeMap<>();
     private final Set<Long> movingVats = new HashSet<>();
     private final Set<Key> inUse = new HashSet<>();
+    private long edges;
 
     /** The node of a promise, a resolver, a step or a roster. A watcher's and an entry's have their holder first. */
     public static Key nodeOf(long name) {
@@ -82,6 +86,7 @@ public final class WaitGraph {
                 edge.waiter.unexplainedParts -= edge.parts;
                 edge.waiter.awaited.add(edge);
                 edge.on.waiters.add(edge);
+                edges++;
             }
             case GraphFact.MovingVat(long vat) -> movingVats.add(vat);
             case GraphFact.Alive(long name) when Names.kind(name) == Names.Kind.RESOLVER -> inUse.add(nodeOf(name));
@@ -89,9 +94,9 @@ public final class WaitGraph {
         }
     }
 
-    /** How many nodes it has in memory. */
+    /** The memory of its nodes and edges, as a number of nodes. */
     public long size() {
-        return nodes.size();
+        return nodes.size() + edges / EDGES_PER_NODE;
     }
 
     /**

@@ -96,7 +96,12 @@ record VatFacts(
                                 key.major(),
                                 key.minor(),
                                 new Frame.Resolved(key.major(), told.ticket(), told.answer())));
-                    case Mail.Unheld _, Mail.Resume _, Mail.ResumeAll _, Mail.RetryParked _, Mail.NextRequest _, Mail.Due _ -> List.of();
+                    case Mail.Unheld _,
+                            Mail.Resume _,
+                            Mail.ResumeAll _,
+                            Mail.RetryParked _,
+                            Mail.NextRequest _,
+                            Mail.Due _ -> List.of();
                 };
             case FAILURES -> {
                 Failures.Row row = Failures.Row.read(in);

@@ -185,7 +185,9 @@ public final class Leaving {
         } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendChains(peeked.vat)) {
             giveUp(edit(peeked), "it keeps too many failed calls to hand over at once: retry or dismiss its failures");
         } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendWaits(peeked.vat)) {
-            giveUp(edit(peeked), "it has too many waits for room to hand over before the cluster's upgrade is finished");
+            giveUp(
+                    edit(peeked),
+                    "it has too many waits for room to hand over before the cluster's upgrade is finished");
         } else if (dueMillis(peeked) <= nowMillis) {
             MoveOut move = edit(peeked);
             switch (move.phase) {

@@ -1,23 +1,23 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.Gate;
-import dev.vatline.kernel.store.Agenda;
-import dev.vatline.base.Versions;
-import java.util.OptionalLong;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */

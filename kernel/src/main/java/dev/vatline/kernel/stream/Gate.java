@@ -1,7 +1,5 @@
 package dev.vatline.kernel.stream;
 
-import java.util.function.LongConsumer;
-import java.util.OptionalLong;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -20,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -292,7 +292,9 @@ public final class Gate {
 
     /** The keys that matter have the lowest minor, so a page may end among those of one position. */
     private static OptionalLong rest(List<Key> page) {
-        return page.size() < STEP_ROWS ? OptionalLong.empty() : OptionalLong.of(page.getLast().major() + 1);
+        return page.size() < STEP_ROWS
+                ? OptionalLong.empty()
+                : OptionalLong.of(page.getLast().major() + 1);
     }
 
     private boolean isLost(long position) {

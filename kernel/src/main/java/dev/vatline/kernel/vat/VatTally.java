@@ -77,7 +77,12 @@ public final class VatTally {
             switch (Mail.read(in)) {
                 case Mail.Delivery(Call call) -> carry(call, tally);
                 case Mail.Told told -> tally.told(key.major(), told);
-                case Mail.Unheld _, Mail.Resume _, Mail.ResumeAll _, Mail.RetryParked _, Mail.NextRequest _, Mail.Due _ -> {}
+                case Mail.Unheld _,
+                        Mail.Resume _,
+                        Mail.ResumeAll _,
+                        Mail.RetryParked _,
+                        Mail.NextRequest _,
+                        Mail.Due _ -> {}
             }
         });
     }

@@ -267,6 +267,7 @@ public final class Health {
         return Stream.of(
                         consequences().stream(),
                         fullDisks(),
+                        skippedSearches(),
                         new UpgradeProgress(reports).notice().stream(),
                         new ZoneWarnings(reports).notices().stream(),
                         CertificateWarnings.notices(reports).stream(),
@@ -275,6 +276,13 @@ public final class Health {
                         unanswered(Unanswered::isSlow))
                 .flatMap(Function.identity())
                 .toList();
+    }
+
+    private Stream<String> skippedSearches() {
+        return reports.nodes().stream()
+                .flatMap(node -> node.skippedSearch().stream()
+                        .map(why -> "%s skipped its last search for deadlocks: %s. Run `vatline cycles --collect`"
+                                .formatted(map.nameOf(node.node()), Labels.printable(why))));
     }
 
     private Stream<String> fullDisks() {

@@ -5,6 +5,7 @@ import dev.vatline.node.load.Activity;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param connections to other nodes
  * @param packetsSent to other nodes, since it started
  * @param backlogs for each kernel that it leads, the few sources with the most under way
+ * @param skippedSearch why its last search for cycles was not whole, if it leads the map
  */
 public record NodeReport(
         int node,
@@ -29,7 +31,8 @@ public record NodeReport(
         DiskReport disk,
         ClockReport clock,
         Activity activity,
-        VersionReport versions) {
+        VersionReport versions,
+        Optional<String> skippedSearch) {
     /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
@@ -52,6 +55,7 @@ public record NodeReport(
                 disk,
                 clock.plus(other.clock),
                 activity.plus(other.activity),
-                versions.plus(other.versions));
+                versions.plus(other.versions),
+                skippedSearch);
     }
 }
