@@ -1,5 +1,8 @@
 package dev.vatline.node.clock;
 
+import dev.vatline.node.charter.Charter;
+import java.util.TreeSet;
+import java.util.Objects;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
@@ -20,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Sets a node's {@link ClusterTime} from its own clock and those of a few peers: the nodes that it shares a replicated
  * group with. So a node that can win an election can also learn the time, and the cost does not grow with the cluster.
+ * A few clocks can be wrong together, so once any disagrees it asks a {@linkplain ClockPeers#jury jury}, and only most of that
+ * can make its time step.
  *
  * <p>It reads the clocks in rounds, and only readings of one round are counted together. Otherwise two clocks that were
  * wrong at different times could make a majority.
@@ -29,12 +34,6 @@ public final class ClockComparison {
     private static final long TICK_NANOS = 1_000_000_000;
     private static final long ROUND_MILLIS = 3_000;
     private static final long PERIOD_MILLIS = 10_000;
-
-    /** With this many, one wrong clock is outvoted. */
-    private static final int LEAST_PEERS = 2;
-
-    /** A node that does not know the time asks twice as many in each round, up to this. */
-    private static final int MOST_PEERS = 64;
 
     /** The only node of a cluster has nobody to ask, and believes a jump that has lasted this long, or as long as it is. */
     private static final long LONE_JUMP_MILLIS = 30_000;
@@ -50,8 +49,10 @@ public final class ClockComparison {
             return peers.contains(peer) && !answers.containsKey(peer);
         }
 
-        List<ClockReading> readings() {
-            List<ClockReading> readings = new ArrayList<>(answers.values());
+        /** With this node's own. */
+        List<ClockReading> readingsOf(Set<Integer> some) {
+            List<ClockReading> readings = new ArrayList<>();
+            some.stream().map(answers::get).filter(Objects::nonNull).forEach(readings::add);
             readings.add(new ClockReading(ownMillis, ownMillis));
             return readings;
         }
@@ -63,10 +64,12 @@ public final class ClockComparison {
     private final ClusterTime time;
     private final Runnable whenKnown;
     private final Confirmations confirmations;
-    private Set<Integer> peers = Set.of();
-    private Set<Integer> witnesses = Set.of();
+    private final long startedMillis;
+    private @Nullable ClockPeers chosen;
+    private long chosenVersion;
     private @Nullable Round round;
     private long nextRoundMillis = Long.MIN_VALUE;
+    private long askRegionMillis = Long.MIN_VALUE;
     private long ownMillis;
     private long jumpedMillis;
 
@@ -81,11 +84,11 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
-        confirmations = new Confirmations(
-                loop, nearest -> askWitnesses(nearest.isEmpty() ? witnesses : nearest), () -> askWitnesses(witnesses));
+        confirmations = new Confirmations(loop, this::peers, this::askWitnesses);
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
-        jumpedMillis = loop.elapsedMillis();
+        startedMillis = loop.elapsedMillis();
+        jumpedMillis = startedMillis;
 
         time.setConfirmer(then -> loop.execute(() -> confirmations.request(then)));
     }
@@ -104,7 +107,8 @@ public final class ClockComparison {
                 long agreedMillis = time.isSure(loop) ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
                 sender.reply(new PeerMessage.TellTime(askedMillis, requests, loop.wallMillis(), agreedMillis));
                 // The asker may have started just now, after this node's own question was lost.
-                if (!time.isAgreed()) {
+                if (!time.isAgreed() && round != null) {
+                    round.peers.add(sender.node());
                     askAgain(sender.node());
                 }
             }
@@ -117,8 +121,8 @@ public final class ClockComparison {
             return;
         }
         loop.schedule(TICK_NANOS, this::tick);
-        advance();
         askAll();
+        advance();
         logOwnClock();
     }
 
@@ -141,6 +145,7 @@ public final class ClockComparison {
         if (Math.abs(ownMillis - lastOwnMillis) > ClusterTime.TOLERANCE_MILLIS) {
             jumpedMillis = nowMillis;
             nextRoundMillis = nowMillis;
+            time.guess(ownMillis);
         }
         Round ending = round;
         if (ending != null && nowMillis - ending.askedMillis >= ROUND_MILLIS) {
@@ -153,26 +158,47 @@ public final class ClockComparison {
         if (self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && isUrgent))) {
             begin(nowMillis);
         }
+        Round open = round;
+        if (open != null && (waitedMillis >= Confirmations.ASK_AGAIN_MILLIS || isOwnClockOff())) {
+            widen(open, peers().jury());
+        } else if (open != null && !time.isAgreed()) {
+            widen(open, peers().atStart(nowMillis - startedMillis));
+        }
     }
 
+    private void widen(Round open, Set<Integer> more) {
+        for (int peer : more) {
+            if (open.peers.add(peer)) {
+                ask(peer);
+            }
+        }
+    }
+
+    private ClockPeers peers() {
+        Charter charter = self.charter();
+        if (chosen == null || (chosenVersion != charter.version() && self.id() != ClusterMap.NOBODY)) {
+            chosen = new ClockPeers(self.id(), charter);
+            chosenVersion = charter.version();
+            time.setMostSleepers(chosen.mostSleepers());
+        }
+        return chosen;
+    }
+
+    /** A node that has long waited for the time asks once in a round, since each peer that starts asks it and is asked back. */
     private void askAll() {
-        if (round != null) {
+        if (round != null && loop.elapsedMillis() - (time.isAgreed() ? round.askedMillis : startedMillis) < ROUND_MILLIS) {
             round.peers.forEach(this::askAgain);
         }
     }
 
     private void begin(long nowMillis) {
         nextRoundMillis = nowMillis + PERIOD_MILLIS;
-        int circle = ClockPeers.wideCircle(self.id(), self.charter());
-        int least = Math.max(LEAST_PEERS, circle);
-        time.setWitnesses(circle == 0 ? 1 : 2);
-        peers = ClockPeers.of(
-                self.id(),
-                self.charter(),
-                time.isAgreed() && !time.lacksWitness() ? least : Math.clamp(2L * peers.size(), least, MOST_PEERS));
-        witnesses = ClockPeers.withNeighbours(self.id(), self.charter(), peers);
+        Set<Integer> peers = peers().usual();
         time.setAlone(peers.isEmpty());
-        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
+        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
+        if (round != null) {
+            widen(round, peers);
+        }
         long doubtMillis = Math.min(LONE_JUMP_MILLIS, Math.abs(ownMillis - time.offsetMillis()));
         if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= doubtMillis)) {
             set(ownMillis);
@@ -201,14 +227,24 @@ public final class ClockComparison {
         if (round != null && round.awaits(peer) && answer.askedMillis() >= round.askedMillis) {
             count(round, peer, wall, agreed);
         }
-        if (bearsOut(wall, agreed) && confirmations.borneOut(peer, answer.requests(), time.witnesses())) {
+        if (time.takeContest() || (agreed != null && !isNotAhead(agreed))) {
+            confirmations.contest();
+        }
+        if (bearsOut(wall, agreed) && confirmations.borneOut(peer, answer.requests())) {
             time.setLacksWitness(false);
         }
     }
 
     private void count(Round open, int peer, ClockReading wall, @Nullable ClockReading agreed) {
         open.answers.put(peer, wall);
-        Optional<ClockMajority> majority = ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1));
+        if (!fits(wall) || (agreed != null && !fits(agreed))) {
+            widen(open, peers().jury());
+        } else if (agreed == null && !time.isAgreed() && open.answers.keySet().containsAll(peers().usual()) && open.askedMillis >= askRegionMillis) {
+            askRegionMillis = open.askedMillis + PERIOD_MILLIS;
+            widen(open, peers().witnesses());
+        }
+        boolean isComplete = open.answers.size() == open.peers.size();
+        Optional<ClockMajority> majority = verdict(open, isComplete);
         majority.ifPresent(this::follow);
         if (agreed != null) {
             // A majority has stood behind the peer's time, and some of its clocks may be down now. But it may have
@@ -218,10 +254,24 @@ public final class ClockComparison {
                 set(agreed.choose(ownMillis));
             }
         }
-        if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(wall, agreed)) {
+        if (majority.isPresent() || isComplete || bearsOut(wall, agreed)) {
             catchUpIf(majority.isEmpty(), open);
             time.setCompared(open.ownMillis);
         }
+    }
+
+    /** Most of the jury decide. At a round's end so do fewer clocks, if all are within the tolerance of the time that it has. */
+    private Optional<ClockMajority> verdict(Round of, boolean isOver) {
+        List<ClockReading> all = of.readingsOf(of.peers);
+        boolean areEnough = time.isAgreed() || peers().speakForRegion(of.answers.keySet());
+        return ClockMajority.among(of.readingsOf(peers().jury()), Math.max(2, peers().majority()))
+                .or(() -> isOver && areEnough && all.stream().allMatch(this::fits)
+                        ? ClockMajority.among(all, Math.max(2, majorityOf(all.size())))
+                        : Optional.empty());
+    }
+
+    private boolean fits(ClockReading reading) {
+        return isNotAhead(reading) && time.offsetMillis() - reading.mostMillis() <= ClusterTime.TOLERANCE_MILLIS;
     }
 
     /** Whether a peer's answer shows that this node has not slept. One on the same machine may have slept with it. */
@@ -250,19 +300,18 @@ public final class ClockComparison {
 
     /** Decides without the peers that have not answered, but never by one clock. */
     private void conclude(Round ended) {
-        List<ClockReading> readings = ended.readings();
-        int quorum = Math.max(2, majorityOf(readings.size()));
-        Optional<ClockMajority> majority = ClockMajority.among(readings, quorum);
+        List<ClockReading> readings = ended.readingsOf(peers().jury());
+        Optional<ClockMajority> majority = verdict(ended, true);
         if (majority.isPresent()) {
             follow(majority.get());
-        } else if (!time.isAgreed() && readings.size() > LEAST_PEERS) {
+        } else if (!time.isAgreed() && readings.size() > ClockPeers.LEAST_PEERS && readings.size() > peers().jury().size()) {
             // No clock is well set. A start needs some time, and the middle one is not at any single clock's mercy.
-            follow(new ClockMajority(readings, quorum));
+            follow(new ClockMajority(readings, majorityOf(readings.size())));
         } else if (!time.isAgreed() && !hasWarned) {
             List<String> others = ended.peers.stream()
                     .map(peer -> self.nameOf(peer) + " " + show(ended.answers.get(peer)))
                     .toList();
-            LOG.warn("No other clock agrees with this machine's, so its kernels wait: {}", String.join(", ", others));
+            LOG.warn("Too few clocks agree with this machine's, so its kernels wait: {}", String.join(", ", others));
             hasWarned = true;
         }
         catchUpIf(majority.isEmpty(), ended);

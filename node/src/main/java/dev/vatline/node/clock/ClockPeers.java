@@ -8,62 +8,117 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses the nodes whose clocks a node reads. */
+/** The nodes whose clocks a node reads, and which of them are enough to go by. */
 final class ClockPeers {
-    private ClockPeers() {}
+    /** With this many, one wrong clock is outvoted. */
+    static final int LEAST_PEERS = 2;
 
-    /** Those that share a group with it, and if they are too few, the next in the map: first of its own region, which a cut leaves. */
-    static Set<Integer> of(int self, Charter charter, int least) {
-        List<Member> members = charter.map().nodes();
-        Set<Integer> peers = new TreeSet<>();
-        charter.seats().stream()
+    /** This many stand for a larger region, so that a question costs the same in any cluster. */
+    static final int MOST_NEIGHBOURS = 8;
+
+    private static final int SPARE_NEIGHBOURS = 2;
+    private static final int MOST_JURORS = 32;
+    private static final long USUAL_PEERS_MILLIS = 1_000;
+    private static final long LARGE_REGION_MILLIS = 30_000;
+
+    private final Set<Integer> usual = new TreeSet<>();
+    private final Set<Integer> region;
+    private final Set<Integer> otherZones;
+    private final Set<Integer> neighbours;
+    private final Set<Integer> jury;
+
+    ClockPeers(int self, Charter charter) {
+        Member own = charter.map().node(self);
+        int ids = charter.map().nodes().size();
+        List<Member> others = charter.map().members().stream()
+                .filter(node -> node.id() != self)
+                .sorted(Comparator.comparing((Member node) -> !node.region().equals(own.region()))
+                        .thenComparingInt(node -> Math.floorMod(node.id() - self, ids)))
+                .toList();
+        Set<Integer> fellows = charter.seats().stream()
                 .map(Seat::holders)
                 .filter(holders -> holders.contains(self))
-                .forEach(peers::addAll);
-        peers.removeIf(node -> node == self || members.get(node).standing() == Standing.REMOVED);
-        peers.addAll(others(self, charter)
-                .map(Member::id)
-                .filter(node -> !peers.contains(node))
-                .limit(Math.max(0, least - peers.size()))
-                .toList());
-        return peers;
+                .flatMap(holders -> holders.stream())
+                .collect(Collectors.toSet());
+        others.stream().map(Member::id).filter(fellows::contains).forEach(usual::add);
+        for (int next = 0; next < others.size() && usual.size() < LEAST_PEERS; next++) {
+            usual.add(others.get(next).id());
+        }
+        List<Member> near = others.stream()
+                .takeWhile(node -> node.region().equals(own.region()))
+                .toList();
+        List<Member> apart =
+                near.stream().filter(node -> !node.place().equals(own.place())).toList();
+        region = idsOf(near.stream());
+        otherZones = idsOf(apart.stream());
+        neighbours = idsOf(Stream.concat(
+                near.stream().limit(MOST_NEIGHBOURS + SPARE_NEIGHBOURS),
+                apart.stream().limit(SPARE_NEIGHBOURS)));
+        List<Member> byPlace =
+                others.stream().sorted(Comparator.comparing(Member::place)).toList();
+        int jurors = Math.min(others.size(), MOST_JURORS);
+        jury = idsOf(IntStream.range(0, jurors).mapToObj(seat -> byPlace.get(seat * others.size() / jurors)));
     }
 
-    /** Those that it asks to confirm the time. Turns wait for the first answers, so enough are in its own region if it has them. */
-    static Set<Integer> withNeighbours(int self, Charter charter, Set<Integer> peers) {
-        List<Integer> neighbours = neighbours(self, charter);
-        long lacking = Math.max(1, wideCircle(self, charter))
-                - peers.stream().filter(neighbours::contains).count();
-        Set<Integer> all = new TreeSet<>(peers);
-        neighbours.stream()
-                .filter(node -> !peers.contains(node))
-                .limit(Math.max(0, lacking))
-                .forEach(all::add);
+    /** Those that share a group with it, and if they are too few, the next in the map: first of its own region, which a cut leaves. */
+    Set<Integer> usual() {
+        return usual;
+    }
+
+    /** Those that stand for the cluster: all others, or in a large one an even sample of its regions and zones. */
+    Set<Integer> jury() {
+        return jury;
+    }
+
+    /** How many clocks are most of the jury's and this node's own. */
+    int majority() {
+        return (jury.size() + 1) / 2 + 1;
+    }
+
+    /** Those that it asks to confirm the time before it troubles the whole jury. */
+    Set<Integer> witnesses() {
+        return region.size() < LEAST_PEERS ? jury : neighbours;
+    }
+
+    /** Those that it asks as well, when it has yet to learn the time so long after its start. Most may still be down. */
+    Set<Integer> atStart(long waitedMillis) {
+        long patienceMillis = region.size() > MOST_NEIGHBOURS ? LARGE_REGION_MILLIS : USUAL_PEERS_MILLIS;
+        return waitedMillis < patienceMillis ? usual : all();
+    }
+
+    /** The jury and the witnesses. */
+    Set<Integer> all() {
+        Set<Integer> all = new TreeSet<>(jury);
+        all.addAll(neighbours);
         return all;
     }
 
-    /** How many others it must read, so that two clocks are not most of them. Zero if its region has too few. */
-    static int wideCircle(int self, Charter charter) {
-        int neighbours = neighbours(self, charter).size();
-        return neighbours < 3 ? 0 : Math.min(neighbours, 4);
+    /** How many nodes can sleep together, wherever they are, and be too few to be taken for most. */
+    int mostSleepers() {
+        return Math.clamp(majority() - 1, 1, MOST_NEIGHBOURS);
     }
 
-    private static List<Integer> neighbours(int self, Charter charter) {
-        String region = charter.map().nodes().get(self).region();
-        return others(self, charter)
-                .takeWhile(node -> node.region().equals(region))
-                .map(Member::id)
-                .toList();
+    boolean areNear(Set<Integer> peers) {
+        return region.containsAll(peers);
     }
 
-    private static Stream<Member> others(int self, Charter charter) {
-        List<Member> members = charter.map().nodes();
-        String region = members.get(self).region();
-        return charter.map().members().stream()
-                .filter(node -> node.id() != self)
-                .sorted(Comparator.comparing((Member node) -> !node.region().equals(region))
-                        .thenComparingInt(node -> Math.floorMod(node.id() - self, members.size())));
+    /** Whether these and this node are most of the cluster. */
+    boolean speakForCluster(Set<Integer> peers) {
+        return peers.stream().filter(jury::contains).count() + 1 >= majority();
+    }
+
+    /** Whether these and this node are a whole region of three or more, or enough of a large one, and not of one zone alone. */
+    boolean speakForRegion(Set<Integer> peers) {
+        return peers.stream().filter(region::contains).count()
+                        >= Math.clamp(region.size(), LEAST_PEERS, MOST_NEIGHBOURS)
+                && (otherZones.isEmpty() || peers.stream().anyMatch(otherZones::contains));
+    }
+
+    private static Set<Integer> idsOf(Stream<Member> nodes) {
+        return nodes.map(Member::id).collect(Collectors.toCollection(TreeSet::new));
     }
 }

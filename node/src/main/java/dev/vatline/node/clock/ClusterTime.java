@@ -1,5 +1,7 @@
 package dev.vatline.node.clock;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
@@ -10,6 +12,8 @@ import java.util.function.Consumer;
 public final class ClusterTime {
     /** Clocks that differ by no more than this agree. */
     public static final long TOLERANCE_MILLIS = 1_000;
+
+    static final int NO_NEWS = -1;
 
     /** With no input, a node that has slept would otherwise run its timers on a stale time for ever. */
     private static final long CONFIRMED_MILLIS = 3_000;
@@ -30,10 +34,11 @@ public final class ClusterTime {
     private final AtomicLong dispelledDoubts = new AtomicLong();
     private volatile long confirmedUntilMillis;
 
-    /** The latest of the doubts that came with news from outside. */
-    private final AtomicLong lastNews = new AtomicLong();
+    /** The latest of the doubts that came with news from outside, by how many nodes have passed that on unconfirmed. */
+    private final AtomicLongArray lastNews = new AtomicLongArray(ClockPeers.MOST_NEIGHBOURS);
 
-    private volatile int witnesses = 1;
+    private final AtomicBoolean isContested = new AtomicBoolean();
+    private volatile int mostSleepers = 1;
 
     public ClusterTime(Loop loop) {
         offsetMillis = wallOffsetMillis(loop);
@@ -97,22 +102,44 @@ public final class ClusterTime {
     }
 
     /** As {@link #doubt}, for input whose effects can travel on to another node that has slept too. */
-    void doubtAfterNews() {
-        lastNews.accumulateAndGet(doubts.incrementAndGet(), Math::max);
+    void doubtAfterNews(int hops) {
+        long doubt = doubts.incrementAndGet();
+        if (hops < lastNews.length()) {
+            lastNews.accumulateAndGet(hops, doubt, Math::max);
+        }
     }
 
-    /** Where one witness is enough, only one node is taken to have slept, and every other sees that from its packets. */
-    boolean hasUnconfirmedNews() {
-        return witnesses > 1 && dispelledDoubts.get() < lastNews.get();
+    /**
+     * The fewest nodes that any unconfirmed news has come through, or {@link #NO_NEWS}. News that has passed as many nodes as can
+     * have slept needs no mark, since one of them was awake, and the next sleeper saw that from its packet. So doubt dies out.
+     */
+    int newsHops() {
+        long dispelled = dispelledDoubts.get();
+        for (int hops = 0; hops < mostSleepers - 1; hops++) {
+            if (dispelled < lastNews.get(hops)) {
+                return hops;
+            }
+        }
+        return NO_NEWS;
     }
 
-    /** How many peers must bear the time out. */
-    int witnesses() {
-        return witnesses;
+    /** A packet has come from a later time. */
+    void contest() {
+        isContested.set(true);
     }
 
-    void setWitnesses(int needed) {
-        witnesses = needed;
+    /** Whether one has since the last call. */
+    boolean takeContest() {
+        return isContested.getAndSet(false);
+    }
+
+    /** See {@link ClockPeers#mostSleepers}. */
+    int mostSleepers() {
+        return mostSleepers;
+    }
+
+    void setMostSleepers(int most) {
+        mostSleepers = most;
     }
 
     boolean isInDoubt(Loop loop) {
@@ -148,6 +175,13 @@ public final class ClusterTime {
 
     void setReplicas(int newReplicas) {
         replicas = newReplicas;
+    }
+
+    /** Until a time is agreed, this machine's clock is the one that others must bear out. */
+    void guess(long ownMillis) {
+        if (!isAgreed) {
+            offsetMillis = ownMillis;
+        }
     }
 
     void set(long newOffsetMillis) {

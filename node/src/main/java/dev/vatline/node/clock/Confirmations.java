@@ -2,7 +2,6 @@ package dev.vatline.node.clock;
 
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -10,21 +9,28 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The requests of a node's kernels to have the time confirmed. Only a question that was asked after one can end it. */
+/**
+ * The requests of a node's kernels to have the time confirmed. Only a question that was asked after one can end it. That takes most
+ * of the cluster, or else the node's whole region, as long as nobody is known to have a later time.
+ */
 final class Confirmations {
     /** The connections to peers may have ended during a sleep, and a question with them. */
     static final long ASK_AGAIN_MILLIS = 200;
 
-    /** How long the peers that last answered first have, before all are asked. */
+    /** How long the peers that last answered first have, before all witnesses are asked. */
     private static final long HEAD_START_MILLIS = 5;
+
+    /** How long those have, before the jury is asked. */
+    private static final long NEIGHBOURS_MILLIS = 50;
 
     private record Request(long number, long sinceMillis, Runnable then) {}
 
     private final Loop loop;
-    private final Consumer<Set<Integer>> askNearest;
-    private final Runnable askAll;
+    private final Supplier<ClockPeers> peers;
+    private final Consumer<Set<Integer>> ask;
     private final Queue<Request> waiting = new ArrayDeque<>();
 
     /** The latest request that each peer's answer has followed. */
@@ -32,12 +38,16 @@ final class Confirmations {
 
     private Set<Integer> nearest = Set.of();
     private long count;
+
+    /** The first request after the latest sign of a later time, until most of the cluster has confirmed one. Otherwise zero. */
+    private long contested;
+
     private Loop.@Nullable Timer repeat;
 
-    Confirmations(Loop loop, Consumer<Set<Integer>> askNearest, Runnable askAll) {
+    Confirmations(Loop loop, Supplier<ClockPeers> peers, Consumer<Set<Integer>> ask) {
         this.loop = loop;
-        this.askNearest = askNearest;
-        this.askAll = askAll;
+        this.peers = peers;
+        this.ask = ask;
     }
 
     void request(Runnable then) {
@@ -45,7 +55,7 @@ final class Confirmations {
         if (repeat == null) {
             repeatAfter(HEAD_START_MILLIS);
         }
-        askNearest.accept(nearest);
+        ask.accept(nearest.isEmpty() ? peers.get().witnesses() : nearest);
     }
 
     /** How many there have been. */
@@ -57,18 +67,35 @@ final class Confirmations {
         return waiting.isEmpty() ? 0 : loop.elapsedMillis() - waiting.element().sinceMillis;
     }
 
+    /** Some node has a later time, so this one's whole region may have slept. */
+    void contest() {
+        contested = count + 1;
+    }
+
     /** Notes a peer's answer to all requests up to a number. Returns whether enough peers have now ended any. */
-    boolean borneOut(int peer, long number, int needed) {
+    boolean borneOut(int peer, long number) {
         answers.merge(peer, number, Math::max);
-        List<Map.Entry<Integer, Long>> latest = answers.entrySet().stream()
-                .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
-                .limit(needed)
-                .toList();
-        if (latest.size() < needed || !grantUpTo(latest.getLast().getValue())) {
+        if (waiting.isEmpty()) {
             return false;
         }
-        nearest = new TreeSet<>(latest.stream().map(Map.Entry::getKey).toList());
-        return true;
+        ClockPeers all = peers.get();
+        Set<Integer> agreeing = new TreeSet<>();
+        for (Map.Entry<Integer, Long> answer : answers.entrySet().stream()
+                .filter(each -> each.getValue() >= waiting.element().number)
+                .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+                .toList()) {
+            agreeing.add(answer.getKey());
+            if (all.speakForCluster(agreeing) || (contested == 0 && all.speakForRegion(agreeing))) {
+                contested = answer.getValue() >= contested ? 0 : contested;
+                if (!all.areNear(agreeing) && all.areNear(all.witnesses())) {
+                    // The neighbour that was missing may be back by the next question.
+                    agreeing.addAll(all.witnesses());
+                }
+                nearest = agreeing;
+                return grantUpTo(answer.getValue());
+            }
+        }
+        return false;
     }
 
     /** Returns whether that ended any request. */
@@ -90,8 +117,9 @@ final class Confirmations {
 
     private void repeatAfter(long millis) {
         repeat = loop.schedule(millis * 1_000_000, () -> {
-            repeatAfter(ASK_AGAIN_MILLIS);
-            askAll.run();
+            long leftMillis = NEIGHBOURS_MILLIS - longestWaitMillis();
+            repeatAfter(leftMillis > 0 ? leftMillis : ASK_AGAIN_MILLIS);
+            ask.accept(leftMillis > 0 ? peers.get().witnesses() : peers.get().all());
         });
     }
 }

@@ -14,6 +14,12 @@ public final class KernelClock implements TimeWitness {
     /** Bounds the questions of a node whose clients never pause. */
     private static final long NEWS_GAP_NANOS = 5_000_000;
 
+    /** Nearly every node hears news at second hand, so that is confirmed less often. */
+    private static final long HEARSAY_GAP_NANOS = 100_000_000;
+
+    /** A packet's time is a multiple of this, plus its mark. */
+    private static final int MARKS = 2 * ClockPeers.MOST_NEIGHBOURS;
+
     /** A kernel whose turns read the time this often in a second would lose more by doubt than its clients do by waiting. */
     private static final int MANY_READINGS = 300;
 
@@ -27,6 +33,7 @@ public final class KernelClock implements TimeWitness {
     private boolean doubtsOutage;
 
     private boolean isConfirmingNews;
+    private boolean isConfirmingHearsay;
     private int readings;
     private long countedMillis;
     private long muchReadUntilMillis = Long.MIN_VALUE;
@@ -48,25 +55,35 @@ public final class KernelClock implements TimeWitness {
         return time.nowMillis(loop);
     }
 
-    /** For this kernel's packets: the time, made odd while it has unconfirmed news and even otherwise. Zero if the node is not sure of it. */
+    /**
+     * For this kernel's packets: the time, or zero if the node is not sure of it. While it has unconfirmed news the time is odd, and
+     * the next three bits say how many nodes that has come through.
+     */
     public long sureMillis() {
-        long oddIfUnconfirmed = time.hasUnconfirmedNews() ? 1 : 0;
-        return time.isSure(loop) ? Math.max(0, nowMillis() / 2 * 2 + oddIfUnconfirmed) : 0;
+        int hops = time.newsHops();
+        int mark = hops == ClusterTime.NO_NEWS ? 0 : 2 * hops + 1;
+        return time.isSure(loop) ? Math.max(0, nowMillis() / MARKS * MARKS + mark) : 0;
     }
 
     /** Comes before a packet from a kernel, with the {@link #sureMillis} of its sender. One that is far behind may have slept too. */
     public void heard(long sureMillis) {
         long aheadMillis = sureMillis - nowMillis();
-        if (sureMillis == 0 || aheadMillis > ClusterTime.TOLERANCE_MILLIS) {
+        if (sureMillis == 0) {
             hearNews();
-        } else if (sureMillis % 2 != 0 || aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
+        } else if (aheadMillis > ClusterTime.TOLERANCE_MILLIS) {
+            time.contest();
+            hearNews();
+        } else if (sureMillis % 2 != 0) {
+            time.doubtAfterNews(Math.floorMod(sureMillis, MARKS) / 2 + 1);
+            confirmHearsay();
+        } else if (aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
             doubt();
         }
     }
 
     /** Comes before input from someone who may have stayed awake. Until the time is confirmed, this node's packets vouch for none. */
     public void hearNews() {
-        time.doubtAfterNews();
+        time.doubtAfterNews(0);
         confirmNews();
     }
 
@@ -74,7 +91,7 @@ public final class KernelClock implements TimeWitness {
     public void admit(Runnable packet, boolean mayWait) {
         gate.offer(
                 packet,
-                mayWait && time.witnesses() > 1 && !time.lacksWitness() && loop.steadyMillis() < muchReadUntilMillis);
+                mayWait && time.mostSleepers() > 1 && !time.lacksWitness() && loop.steadyMillis() < muchReadUntilMillis);
     }
 
     /** Comes before input that must not overtake clients' packets. */
@@ -92,15 +109,27 @@ public final class KernelClock implements TimeWitness {
     }
 
     private void confirmNews() {
-        if (!isConfirmingNews && time.hasUnconfirmedNews()) {
+        if (!isConfirmingNews && time.newsHops() == 0) {
             isConfirmingNews = true;
-            time.confirm(
-                    loop,
-                    () -> loop.execute(() -> loop.schedule(NEWS_GAP_NANOS, () -> {
-                        isConfirmingNews = false;
-                        confirmNews();
-                    })));
+            confirmAndRest(NEWS_GAP_NANOS, () -> {
+                isConfirmingNews = false;
+                confirmNews();
+            });
         }
+    }
+
+    private void confirmHearsay() {
+        if (!isConfirmingHearsay && time.newsHops() > 0) {
+            isConfirmingHearsay = true;
+            confirmAndRest(HEARSAY_GAP_NANOS, () -> {
+                isConfirmingHearsay = false;
+                confirmHearsay();
+            });
+        }
+    }
+
+    private void confirmAndRest(long nanos, Runnable then) {
+        time.confirm(loop, () -> loop.execute(() -> loop.schedule(nanos, then)));
     }
 
     /** Comes before any other input. */

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import java.util.Comparator;
 import dev.vatline.client.Client;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Step;
@@ -11,7 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Leaves a node's time behind, and demands that no vat then answers a call with a time from before that call. */
+/** Leaves some nodes' time behind, and demands that no vat then answers a call with a time from before that call. */
 record ClockDisturbance(World world, Setting setting, Recorder recorder, Client client) {
     void play() {
         SplittableRandom dice = world.random();
@@ -25,7 +26,7 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
                 nodes.getLast().crash();
                 world.run(Duration.ofSeconds(2));
             }
-            world.suspend(nodes.getFirst(), length);
+            world.suspend(sleepers(nodes, dice), length);
         }
         long earliestMillis = world.now().minus(RandomRun.CLOCK_SLACK).toEpochMilli();
         for (int vat = 0; vat < setting.vats(); vat++) {
@@ -36,5 +37,24 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
                 }
             });
         }
+    }
+
+    /** One node, or fewer than half. They are often neighbours, but never a whole region of three or more, which cannot tell. */
+    private List<SimulatedNode> sleepers(List<SimulatedNode> shuffled, SplittableRandom dice) {
+        List<SimulatedNode> nodes = new ArrayList<>(shuffled);
+        if (dice.nextBoolean()) {
+            String region = nodes.getFirst().host().region();
+            nodes.sort(Comparator.comparing(node -> !node.host().region().equals(region)));
+        }
+        int wanted = 1 + dice.nextInt(Math.max(1, (world.map().members().size() - 1) / 2));
+        List<SimulatedNode> sleepers = new ArrayList<>();
+        for (SimulatedNode node : nodes) {
+            List<SimulatedNode> region = world.nodesIn(node.host().region());
+            long awake = region.stream().filter(each -> !sleepers.contains(each)).count();
+            if (sleepers.size() < wanted && (region.size() < 3 || awake > 1)) {
+                sleepers.add(node);
+            }
+        }
+        return sleepers;
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.model;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -30,12 +31,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClocksTest {
     interface Errand extends Remote {
         Promise<Instant> timeAt(Desk desk);
+
+        Promise<Instant> timeThrough(List<Errand> others, Desk desk);
     }
 
     static final class Runner extends Durable<Void> implements Errand {
         @Override
         public Promise<Instant> timeAt(Desk desk) {
             return desk.time();
+        }
+
+        @Override
+        public Promise<Instant> timeThrough(List<Errand> others, Desk desk) {
+            return others.isEmpty()
+                    ? desk.time()
+                    : others.getFirst().timeThrough(List.copyOf(others.subList(1, others.size())), desk);
         }
     }
 
@@ -187,9 +197,9 @@ class ClocksTest {
         assertUndisturbed();
     }
 
-    @ParameterizedTest(name = "{0} starts")
-    @ValueSource(strings = {"east-1", "west-4"})
-    void aSingleReplicaThatFindsNoPeerWaitsForAnyOtherNode(String other) {
+    @ParameterizedTest(name = "{0} start, and then {1}")
+    @CsvSource({"east-1 east-2 east-3, east-4", "east-1 west-0 west-1 west-2, west-4"})
+    void aSingleReplicaThatFindsNoPeerWaitsForItsRegionOrMostNodes(String first, String last) {
         start(World.plan().regions("east", "west").nodesPerRegion(5).replicas(1));
         outage(HOUR.multipliedBy(2));
         world.node("east-0").restart();
@@ -197,11 +207,12 @@ class ClocksTest {
         assertThat(world.node("east-0").drivers()).isEmpty();
         assertThat(health().problems()).contains("east-0 has found no other clock that agrees with its own");
 
-        world.node(other).restart();
+        Stream.of(first.split(" ")).map(world::node).forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(20));
+        assertThat(world.node("east-0").drivers()).isEmpty();
+        world.node(last).restart();
         assertThat(world.runUntil(() -> !world.node("east-0").drivers().isEmpty(), Duration.ofSeconds(30)))
                 .isTrue();
-        // Turns that use time need a second witness.
-        world.node("west-2").restart();
         assertThat(notes()).hasSize(2);
         assertOnTime();
     }
@@ -424,6 +435,108 @@ class ClocksTest {
 
         Instant woke = world.now();
         assertThat(client.await(errand.timeAt(desk))).isAfter(woke.minusSeconds(1));
+    }
+
+    @ParameterizedTest(name = "{2} of a region''s {0} sleep, with {1} replicas")
+    @CsvSource({"2,1,2", "3,1,2", "3,3,2", "4,3,3", "6,1,3", "6,3,5", "10,1,8"})
+    void sleepersThatAreMostOfTheirRegionSeeTheTrueTime(int nodes, int replicas, int sleepers) {
+        start(World.plan().nodesPerRegion(nodes).replicas(replicas));
+        useDeskOn(1);
+        world.suspend(world.nodesIn("east").subList(0, sleepers), TWO_DAYS);
+
+        assertLastsItsTime(Duration.ZERO);
+    }
+
+    @ParameterizedTest(name = "the third {0}")
+    @ValueSource(strings = {"runs", "restarts", "is dead"})
+    void twoSleepersInARegionThatIsCutOffWaitForTheTrueTime(String third) {
+        start(World.plan());
+        useDeskOn(1);
+        var cut = world.isolate("east");
+        world.suspend(world.nodesIn("east").subList(0, 2), TWO_DAYS);
+        Instant woke = world.now();
+        if (!third.equals("runs")) {
+            world.node("east-2").crash();
+        }
+        if (third.equals("restarts")) {
+            world.node("east-2").restart();
+        }
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofSeconds(30));
+        cut.mend();
+
+        assertThat(client.await(time)).isAfter(woke);
+    }
+
+    @Test
+    void aCallThatPassesThroughSeveralSleepersSeesTheTrueTime() {
+        start(threeNodes().nodesPerRegion(9).replicas(1));
+        List<Errand> errands = Stream.of(0, 1, 2)
+                .map(kernel -> client.await(client.create(
+                        "errand-" + kernel, Errand.class, Blueprint.of(Runner.class).onKernel(kernel))))
+                .toList();
+        List<Errand> others = List.copyOf(errands.subList(1, 3));
+        useDeskOn(3);
+        for (int call = 0; call < 2; call++) {
+            client.await(errands.getFirst().timeThrough(others, desk));
+            world.run(Duration.ofSeconds(1));
+        }
+        world.suspend(world.nodes().subList(0, 4), TWO_DAYS);
+        Instant woke = world.now();
+
+        assertThat(client.await(errands.getFirst().timeThrough(others, desk))).isAfter(woke.minusSeconds(1));
+    }
+
+    @ParameterizedTest(name = "{0} clocks, after an outage: {1}")
+    @CsvSource({"2,false", "3,false", "2,true"})
+    void fastClocksThatAreMostOfOneRegionFireNoTimer(int clocks, boolean isOutage) {
+        start(World.plan());
+        if (isOutage) {
+            outage(Duration.ofMinutes(1));
+        }
+        world.nodesIn("east").subList(0, clocks).forEach(node -> node.setClockError(TWO_DAYS));
+        if (isOutage) {
+            world.nodes().forEach(SimulatedNode::restart);
+        }
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(notes()).containsExactly("paid");
+        assertThat(client.await(desk.time())).isCloseTo(world.now(), within(1, ChronoUnit.SECONDS));
+    }
+
+    @Test
+    void aWholeRegionThatSleptFindsThatOutFromAnotherRegionsCall() {
+        world = World.plan().replicas(1).start();
+        client = world.clientProcess("far", "west", options -> options.onKernel(3))
+                .client();
+        useDeskOn(1);
+        world.suspend(world.nodesIn("east"), TWO_DAYS);
+
+        assertLastsItsTime(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Until it hears from another region, it sees just what a region that is cut off sees",
+            withExceptions = AssertionError.class)
+    void aWholeRegionThatSleptGivesItsOwnClientTheTrueTime() {
+        start(World.plan().replicas(1));
+        useDeskOn(0);
+        world.suspend(world.nodesIn("east"), TWO_DAYS);
+        var cut = world.isolate("east");
+        Instant woke = world.now();
+        Promise<Instant> time = desk.time();
+        world.run(Duration.ofSeconds(5));
+        cut.mend();
+
+        assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
+    }
+
+    private void useDeskOn(int kernel) {
+        desk = client.await(
+                client.create("other", Desk.class, Blueprint.of(Clerk.class).onKernel(kernel)));
+        world.run(Duration.ofSeconds(16));
+        client.await(desk.time());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.programs;
 
+import dev.vatline.simulator.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,11 +84,16 @@ class ClocksAcrossMovesTest {
                 .isFalse();
     }
 
-    /** A region's nodes compare clocks only with each other, so `status` reports nothing. */
+    /** Its nodes start while it is cut off, so they know no other time, and three clocks against three decide nothing. */
     @Test
     void aVatsTimersGoOnSinceItDoesNotLeaveARegionWhoseClocksAreHalfAnHourFast() {
         world = World.plan().regions("east", "west").start();
+        var cut = world.isolate("west");
+        world.nodesIn("west").forEach(SimulatedNode::crash);
         world.nodesIn("west").forEach(node -> node.setClockError(Duration.ofMinutes(30)));
+        world.nodesIn("west").forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(5));
+        cut.mend();
         world.run(Duration.ofMinutes(2));
         client = world.client("east");
         Sleeper sleeper = client.await(client.create("a1", Sleeper.class, SLEEPER.inRegion("west")));
