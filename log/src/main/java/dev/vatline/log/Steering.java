@@ -108,6 +108,8 @@ final class Steering {
             handOver(possibleLeaders().min(FITTEST_FIRST));
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
+        } else if (!desired.mayServe() && possibleLeaders().anyMatch(Steering::isFit)) {
+            handOver(possibleLeaders().filter(Steering::isFit).min(FITTEST_FIRST));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
             boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
@@ -214,6 +216,10 @@ final class Steering {
 
     private static boolean hasHungDisk(FollowerProgress follower) {
         return follower.steadyTicks() == 0 && follower.readiness().syncMillis() >= HUNG_DISK_MILLIS;
+    }
+
+    private static boolean isFit(FollowerProgress voter) {
+        return isKeepingUp(voter) && !voter.readiness().fitness().isUnfitBeside(Fitness.STEADY);
     }
 
     private static boolean isKeepingUp(FollowerProgress follower) {

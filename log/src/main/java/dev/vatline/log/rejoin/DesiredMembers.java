@@ -1,5 +1,6 @@
 package dev.vatline.log.rejoin;
 
+import java.util.function.BooleanSupplier;
 import dev.vatline.log.Replica;
 import dev.vatline.log.raft.Fitness;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class DesiredMembers {
     private Set<Integer> present = Set.of();
     private List<String> regions = List.of();
     private int preferredLeader = Replica.NOBODY;
+    private BooleanSupplier mayServe = () -> true;
     private Supplier<Fitness> fitness = () -> Fitness.USUAL;
     private long mapVersion;
     private boolean mayFound = true;
@@ -159,6 +161,15 @@ public final class DesiredMembers {
 
     public void setFitness(Supplier<Fitness> current) {
         fitness = current;
+    }
+
+    /** Whether its node would use the leadership. If not, any fit voter is a better leader. */
+    public boolean mayServe() {
+        return mayServe.getAsBoolean();
+    }
+
+    public void setMayServe(BooleanSupplier current) {
+        mayServe = current;
     }
 
     /** Whether the node is about to stop. */

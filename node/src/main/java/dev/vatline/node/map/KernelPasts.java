@@ -1,5 +1,7 @@
 package dev.vatline.node.map;
 
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Decoder;
 import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.peer.Progress;
@@ -18,19 +20,19 @@ import org.jspecify.annotations.Nullable;
  * kernels have begun, so that it can remind keepers that have lost their disks. Any loop may use it.
  */
 public final class KernelPasts {
-    /** How long the first leaders of a process wait for the keepers, before they serve without their word. */
-    private static final long PATIENCE_MILLIS = 1_500;
-
     private static final String FILE = "begun";
+    private static final String ECHOES_FILE = "echoes";
 
     private final SavedFile file;
-    private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
+    private final SavedFile echoesFile;
+    private final AtomicLong outdatedProofs = new AtomicLong();
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
     private final BitSet filled = new BitSet();
-    private List<Progress> echoes = List.of();
+    private List<Progress> echoes;
     private volatile BitSet begun;
-    private volatile boolean isHeard;
+    private final AtomicLong proofs = new AtomicLong();
+    private volatile boolean hasSavedAny;
 
     /**
      * Blocks.
@@ -46,6 +48,10 @@ public final class KernelPasts {
             file.save(known.toByteArray());
         }
         begun = known;
+        hasSavedAny = !known.isEmpty();
+        echoesFile = new SavedFile(loop, storage, ECHOES_FILE);
+        byte[] echoed = echoesFile.load();
+        echoes = echoed == null ? List.of() : Decoder.whole(echoed, in -> in.list(Progress::read));
     }
 
     /** Whether any kernel is known to have begun. */
@@ -53,18 +59,23 @@ public final class KernelPasts {
         return !begun.isEmpty();
     }
 
+    /** As {@link #hasAnyBegun}, once the disk has had its turn to save that. */
+    public boolean hasSavedAny() {
+        return hasSavedAny;
+    }
+
     public boolean hasBegun(int kernel) {
         return begun.get(kernel);
     }
 
-    /** Whether the keepers have answered this process, with a majority behind them. */
-    public boolean isHeard() {
-        return isHeard;
+    /** How often the keepers have answered this process with a majority behind them. */
+    public long proofs() {
+        return proofs.get();
     }
 
-    /** Whether they have not, and may be about to. */
-    public boolean isAwaited(long nowMillis) {
-        return !isHeard && nowMillis - firstAskedMillis.accumulateAndGet(nowMillis, Math::min) < PATIENCE_MILLIS;
+    /** Has check-ins ask for one more, and returns how many there have been. */
+    public long askForProof() {
+        return outdatedProofs.accumulateAndGet(proofs.get(), Math::max);
     }
 
     /** The last commit that the keepers are known to remember. */
@@ -100,18 +111,21 @@ public final class KernelPasts {
 
     /** Whether the next answer must wait for a commit of the keepers. */
     boolean needsProof() {
-        return !isHeard || !reports.keySet().stream().allMatch(this::hasBegun);
+        return proofs.get() <= outdatedProofs.get() || !reports.keySet().stream().allMatch(this::hasBegun);
     }
 
     /** Takes the keepers' answer, on the first loop. Returns whether a replica may have been waiting for it. */
     boolean hear(boolean isProven, byte[] kernels, List<Progress> progress) {
         progress.forEach(each -> remembered.put(each.kernel(), each));
-        echoes = progress.stream()
+        List<Progress> echoed = progress.stream()
                 .filter(each -> each.kind() == Progress.Kind.ECHOED)
                 .toList();
+        if (!echoed.equals(echoes)) {
+            echoes = echoed;
+            echoesFile.save(new Encoder().list(echoed, Progress::write).finish());
+        }
         boolean hasMore = learn(kernels);
-        boolean isFirst = isProven && !isHeard;
-        isHeard |= isProven;
+        boolean isFirst = isProven && proofs.getAndIncrement() <= outdatedProofs.get();
         return hasMore || isFirst;
     }
 
@@ -122,7 +136,7 @@ public final class KernelPasts {
         boolean hasMore = !all.equals(begun);
         if (hasMore) {
             begun = all;
-            file.save(all.toByteArray());
+            file.save(all.toByteArray(), _ -> hasSavedAny = true);
         }
         return hasMore;
     }

@@ -61,6 +61,20 @@ final class KernelRecords {
         }
     }
 
+    /** Whether a node knows of a beginning that these rows lack. It had that from the keepers, so they have lost records. */
+    boolean lacksAny(byte[] knownBegun) {
+        BitSet news = BitSet.valueOf(knownBegun);
+        news.andNot(begun);
+        return !news.isEmpty();
+    }
+
+    /** Once records are lost, any kernel may have begun though no node says so. Only an override then starts one empty. */
+    void presumeBegun(int kernels) {
+        BitSet all = new BitSet();
+        all.set(0, kernels);
+        add(List.of(), all.toByteArray());
+    }
+
     boolean hasBegun(int kernel) {
         return begun.get(kernel);
     }

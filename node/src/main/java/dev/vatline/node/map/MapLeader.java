@@ -121,7 +121,17 @@ public final class MapLeader {
 
     /** Takes the kernels that its own node knows to have begun, which it must have before it answers any other. */
     void remind(byte[] begun) {
-        records.add(List.of(), begun);
+        if (records.lacksAny(begun)) {
+            records.presumeBegun(latest.map().kernels().size());
+            records.add(List.of(), begun);
+        }
+    }
+
+    /** The keepers' group has been overridden at some time, so if it has no records it may have lost them. */
+    public void overridden() {
+        if (records.isNew()) {
+            records.presumeBegun(latest.map().kernels().size());
+        }
     }
 
     void reported(int node, PeerMessage.CheckIn checkIn) {
@@ -129,6 +139,8 @@ public final class MapLeader {
         measurements.add(node, checkIn.load());
         measurements.add(node, checkIn.disk());
         roll.hasRoom(node, checkIn.roomForKernels());
+        catchUp();
+        remind(checkIn.begun());
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
         folders.compare(node, latest.map(), checkIn.led(), BitSet.valueOf(checkIn.filled()));
@@ -302,7 +314,7 @@ public final class MapLeader {
         }
         boolean isComplete = roll.isComplete(self.map());
         List<Integer> nodes = unproven.keySet().stream()
-                .filter(node -> isComplete || !(records.isNew() || (isAlone() && node == self.id())))
+                .filter(node -> isAlone() && node == self.id() ? isComplete && isReminded() : isComplete || !records.isNew())
                 .toList();
         List<Runnable> waiting =
                 nodes.stream().map(unproven::get).filter(Objects::nonNull).toList();
@@ -310,6 +322,14 @@ public final class MapLeader {
         if (!waiting.isEmpty()) {
             leadership.confirm(() -> waiting.forEach(Runnable::run));
         }
+    }
+
+    /** Whether half of the other nodes have checked in, and so one that knows whatever most of them were told. */
+    private boolean isReminded() {
+        List<Member> others = self.map().members().stream()
+                .filter(node -> node.id() != self.id())
+                .toList();
+        return 2 * others.stream().filter(node -> roll.isPresent(node.id())).count() >= others.size();
     }
 
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
@@ -340,13 +360,18 @@ public final class MapLeader {
         }
     }
 
-    private void refresh() {
+    private void catchUp() {
         // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has
         // heard of.
         if (self.charter().version() > latest.version()) {
             latest = self.charter();
             latest.changes().forEach(auditLog::add);
+            records.presumeBegun(latest.map().kernels().size());
         }
+    }
+
+    private void refresh() {
+        catchUp();
         roll.heard(self.id(), loop.steadyMillis());
         roll.advance(latest.map(), loop.steadyMillis());
     }

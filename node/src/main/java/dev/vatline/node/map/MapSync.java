@@ -121,7 +121,16 @@ public final class MapSync implements MapLeader.Outlet {
 
     /** Whether a group whose members have no history may be founded. Any loop may ask. */
     public boolean mayFound(Charter charter, int group) {
-        return witnesses.allowFounding(charter, group);
+        return witnesses.allowFounding(charter, group) && (group == Charter.KEEPERS || isAnsweredFor(group));
+    }
+
+    private boolean isAnsweredFor(int kernel) {
+        return witnesses.covers(kernel) || pasts.hasBegun(kernel);
+    }
+
+    private boolean holdsUnansweredKernel() {
+        return self.map().kernels().stream()
+                .anyMatch(seat -> !isAnsweredFor(seat.kernel()) && seat.holders().contains(self.id()));
     }
 
     /** The saved charter, or the first one if none is saved or its file is damaged. */
@@ -219,6 +228,9 @@ public final class MapSync implements MapLeader.Outlet {
                     self.setKnowsTokens(true);
                 }
                 boolean isNews = pasts.hear(isProven, begun, held);
+                if (isProven && version >= self.charter().version()) {
+                    isNews |= witnesses.keepersKnow(self.map().kernels().size());
+                }
                 if ((isProven && witnesses.keeperHas(version)) || isNews) {
                     listener.charterChanged();
                 }
@@ -253,7 +265,7 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     public void checkIn() {
-        checkIn(pasts.needsProof());
+        checkIn(pasts.needsProof() || holdsUnansweredKernel());
     }
 
     private void checkIn(boolean needsProof) {
@@ -448,7 +460,7 @@ public final class MapSync implements MapLeader.Outlet {
         listener.charterChanged();
         if (self.wasRemoved()) {
             whenRemoved.run();
-        } else if (!wasMember) {
+        } else if (!wasMember || holdsUnansweredKernel()) {
             checkIn();
         }
     }

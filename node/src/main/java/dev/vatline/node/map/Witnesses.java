@@ -13,6 +13,7 @@ final class Witnesses {
 
     private volatile long keepersVersion = UNHEARD;
     private volatile long peersVersion = UNHEARD;
+    private volatile int provenKernels;
 
     /** Notes the first answer from the map's leader, and returns whether this is it. */
     boolean keeperHas(long version) {
@@ -21,6 +22,20 @@ final class Witnesses {
             keepersVersion = version;
         }
         return isFirst;
+    }
+
+    /** Notes that the keepers have answered for a map of so many kernels, and returns whether those are more than before. */
+    boolean keepersKnow(int kernels) {
+        boolean areMore = kernels > provenKernels;
+        if (areMore) {
+            provenKernels = kernels;
+        }
+        return areMore;
+    }
+
+    /** Whether they have answered for a kernel. Keepers that lost their disks may not have known of it when they last did. */
+    boolean covers(int kernel) {
+        return kernel < provenKernels;
     }
 
     /** Notes the first version heard from any other node, and returns whether this is it. */

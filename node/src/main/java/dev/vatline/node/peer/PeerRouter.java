@@ -1,5 +1,7 @@
 package dev.vatline.node.peer;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.vatline.kernel.Output;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -56,6 +58,7 @@ public final class PeerRouter implements Channels.Events {
     private final Crowding crowding;
     private final Funnels funnels;
     private final Routes routes;
+    private final Map<Integer, Long> servedTerms = new HashMap<>();
     private final Copies copies;
     private final Escrow escrow;
     private final Releases releases;
@@ -148,6 +151,21 @@ public final class PeerRouter implements Channels.Events {
         asker.reply(leader);
     }
 
+    /** Whether the leader of this term has itself said that it serves. */
+    public boolean hasServed(int group, long term) {
+        return servedTerms.getOrDefault(group, -1L) == term;
+    }
+
+    /** Old folders can use a term again. */
+    public void forgetServing(int group) {
+        servedTerms.remove(group);
+    }
+
+    /** The process that has a node's name, or {@link Incarnation#UNKNOWN}. */
+    public long processOf(int node) {
+        return channels.incarnations.of(node);
+    }
+
     /** Tells every connected node of a new leader here. */
     public void announce(PeerMessage.Leader leader) {
         routes.told(leader.node(), leader);
@@ -169,6 +187,9 @@ public final class PeerRouter implements Channels.Events {
         switch (message) {
             case PeerMessage.ForGroup _, PeerMessage.ForNode _ -> listener.received(sender, message);
             case PeerMessage.Leader leader -> {
+                if (sender.node() == leader.node() && self.charter().seat(leader.group()) != null) {
+                    servedTerms.put(leader.group(), leader.term());
+                }
                 routes.told(sender.node(), leader);
                 announcements.heard(sender.node(), leader);
             }

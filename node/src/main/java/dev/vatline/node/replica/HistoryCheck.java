@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * whichever replica leads, and however late the keepers hear of it.
  */
 final class HistoryCheck {
-    private static final String AWAITS_MAP = "it waits for the map's leader to say how far it had come";
+    private static final String AWAITS_MAP = "it waits for the map's leader to say how far it had come, since its folders may be old."
+            + " If the map and its nodes cannot be brought back, and these are the latest folders, see `vatline override --help`";
     private static final String AWAITS_TERM = "it waits for an election after an override";
     private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};
 
@@ -47,6 +48,7 @@ final class HistoryCheck {
 
     private final int kernel;
     private final KernelPasts pasts;
+    private final Clearance clearance;
     private @Nullable Loss suspected;
     private int suspectedTerm;
     private @Nullable Loss refusal;
@@ -55,9 +57,10 @@ final class HistoryCheck {
     private int overriddenTicks;
     private int overriddenTerm;
 
-    HistoryCheck(int kernel, KernelPasts pasts) {
+    HistoryCheck(int kernel, KernelPasts pasts, Clearance clearance) {
         this.kernel = kernel;
         this.pasts = pasts;
+        this.clearance = clearance;
     }
 
     static boolean isWait(String problem) {
@@ -80,7 +83,7 @@ final class HistoryCheck {
     }
 
     /** Why the kernel must not be opened now, or empty. Nothing else may have written to the rows. */
-    String objection(Leadership leadership, long commitIndex, long nowMillis) {
+    String objection(Leadership leadership, long commitIndex) {
         Rows rows = leadership.rows();
         byte[] row = rows.get(REFUSAL_ROW);
         Loss saved = row == null ? null : Decoder.whole(row, in -> new Loss(in.text(), in.flag(), in.count()));
@@ -113,7 +116,7 @@ final class HistoryCheck {
         }
         // Nothing is confirmed before the keepers know that there is something to lose.
         boolean isUnrecorded = !pasts.hasBegun(kernel) && Restored.isBlank(rows) && !Replica.isOverrideBetween(0, term);
-        return isUnrecorded || pasts.isAwaited(nowMillis) ? AWAITS_MAP : "";
+        return isUnrecorded || !clearance.isGiven() ? AWAITS_MAP : "";
     }
 
     /** Compares a kernel that is serving with the keepers' word. If this returns true, it must stop and stand again. */
@@ -180,7 +183,7 @@ final class HistoryCheck {
     }
 
     private void report(long commitIndex) {
-        Progress.Kind kind = pasts.isHeard() ? Progress.Kind.COMMITTED : Progress.Kind.BEGUN;
+        Progress.Kind kind = clearance.isGiven() ? Progress.Kind.COMMITTED : Progress.Kind.BEGUN;
         if (refusal != null) {
             kind = Progress.Kind.LOST;
         }

@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.peer.Lane;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Versions;
@@ -84,6 +85,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private final Supplier<Recorder> recorders;
     private final Consumer<ReplicaHost> reopen;
     private final Capture capture;
+    private final Clearance clearance;
     private final HistoryCheck history;
     private final Replica replica;
     /** The keepers run no program. */
@@ -134,13 +136,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         this.recorders = recorders;
         this.reopen = reopen;
         capture = new Capture(loop);
-        history = new HistoryCheck(group, leaders.pasts());
+        clearance = new Clearance(leaders.pasts());
+        history = new HistoryCheck(group, leaders.pasts(), clearance);
         self = node.id();
         replica = open.apply(this);
         warmUp = group == Charter.KEEPERS
                 ? Optional.empty()
                 : Optional.of(new WarmUp(loop, leaders.warmer(), replica, this::stored));
-        replica.wishes().setFitness(() -> isCold() ? Fitness.COLD : leaders.fitness());
+        replica.wishes().setFitness(() -> isCold() || !isCleared() ? Fitness.COLD : leaders.fitness());
+        replica.wishes().setMayServe(this::isCleared);
     }
 
     public Capture capture() {
@@ -201,12 +205,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         // The only keeper has nobody to refill from, so it makes the map of a cluster that exists from the nodes'
         // copies.
         boolean isRemade = node.charter().keepers().replicas().size() == 1
-                && leaders.pasts().hasAnyBegun();
+                && leaders.pasts().hasSavedAny();
         return !isFoundingPermitted && !isRemade;
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
     public boolean take(Sender sender, PeerMessage.ForGroup message) {
+        if (message instanceof PeerMessage.Replication || message instanceof PeerMessage.ReplicationCopy) {
+            noteProcess(sender.node());
+        }
         switch (message) {
             case PeerMessage.Replication replication -> {
                 excusedMillis.remove(sender.node());
@@ -231,6 +238,35 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             }
         }
         return true;
+    }
+
+    private boolean isCleared() {
+        return group == Charter.KEEPERS || clearance.isGiven();
+    }
+
+    private void noteProcess(int member) {
+        if (group != Charter.KEEPERS
+                && clearance.isRestart(member, peers.processOf(member))
+                && clearance.restarted(member, replica.status().voters())) {
+            peers.forgetServing(group);
+            leaders.checkIn();
+            if (leadership != null) {
+                standAgain();
+            }
+        }
+    }
+
+    /** A leader names itself only once it serves, and so has been cleared. */
+    private void seekClearance() {
+        int leader = replica.leader();
+        if (isCleared() || leader == Replica.NOBODY || leader == self) {
+            return;
+        }
+        if (!peers.hasServed(group, replica.term())) {
+            peers.channels().send(leader, Lane.LINKS, new PeerMessage.WhoLeads(group), true);
+        } else if (replica.status().role() == ReplicaStatus.Role.FOLLOWER) {
+            clearance.vouch();
+        }
     }
 
     private void admit(Sender sender, PeerMessage.LinkPacket link) {
@@ -283,6 +319,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
+            clearance.reached(replica.status().term());
             history.override(termBefore);
             LOG.warn("An operator let {} go on without the replicas that do not answer", Charter.show(group));
         }
@@ -315,10 +352,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         reportFilled();
         forbidSecondFounding();
         replica.wishes().setMajorityMayFound(++ticks > FOUNDERS_TICKS && isAddedAndUnborn());
+        clearance.tick(replica.leader() != Replica.NOBODY);
+        seekClearance();
         history.tick();
         checkHistory();
         Charter charter = node.charter();
         Seat seat = charter.seat(group);
+        if (seat != null) {
+            seat.holders().forEach(this::noteProcess);
+        }
         if (seat != null && !seat.leaving().isEmpty() && leadership != null) {
             leadership.confirmMembers(seat.replicas(), () -> leaders.settled(seat, charter.version()));
         }
@@ -415,6 +457,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
         leadership = granted;
         term = replica.term();
+        clearance.reached(term);
         history.elected(term, replica.status().commitIndex());
         serveIfSound();
         if (group != Charter.KEEPERS && !(isServing() && leaders.pasts().hasBegun(group))) {
@@ -439,7 +482,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 problem =
                         "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
             } else if (group != Charter.KEEPERS) {
-                problem = history.objection(granted, replica.status().commitIndex(), loop.steadyMillis());
+                problem = history.objection(granted, replica.status().commitIndex());
             }
             if (HistoryCheck.needsNewTerm(problem)) {
                 whileLeading(() -> replica.skipTerms(history.overriddenTerm()));
@@ -482,6 +525,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     private void startMap(Leadership granted) {
         mapLeader = leaders.startMap(granted);
+        if (Replica.isOverrideBetween(0, term)) {
+            mapLeader.overridden();
+        }
         ahead.leadKeepers(granted);
         started();
     }
@@ -551,6 +597,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         isFoundingPermitted &= leader == Replica.NOBODY;
         if (leader != Replica.NOBODY) {
             warmUp.ifPresent(WarmUp::heardOfLeader);
+            clearance.reached(newTerm);
+            loop.execute(this::seekClearance);
         }
         reportFilled();
         placeWaitingClients();

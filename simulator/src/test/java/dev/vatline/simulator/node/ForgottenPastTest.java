@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.charter.Charter;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +121,138 @@ class ForgottenPastTest {
         assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
     }
 
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void aMapThatIsMadeAgainFoundsNoKernelThatItsWitnessHadNotHeardOf(int replicas) {
+        start(replicas);
+        Map<SimulatedNode, Image> real = saveDisks(world.nodes());
+        SimulatedNode witness = world.node("south-2");
+        witness.crash();
+        witness.disk().storage().save("begun", new byte[] {1});
+        wipe(world.nodes().stream().filter(node -> node != witness).toList());
+        witness.restart();
+        if (replicas == 3) {
+            world.run(A_WHILE);
+            override(Charter.KEEPERS, "south");
+        }
+
+        assertNeverServes(KERNEL);
+        assertThat(problems()).anyMatch(problem -> problem.matches("kernel 3 .*has lost history.*"));
+
+        putBack(real);
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    @Test
+    void norDoesItFoundOneThatOnlyALateWitnessHasInItsMap() {
+        start(1);
+        SimulatedNode early = world.node("south-1");
+        Image old = early.saveDisk();
+        world.startNode("west-3", "west");
+        new Operator(world, "east").amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
+        world.runUntil(() -> serves(9));
+        world.run(A_WHILE);
+        SimulatedNode late = world.node("south-2");
+        late.crash();
+        late.disk().storage().save("begun", new byte[] {1});
+        wipe(world.nodes().stream().filter(node -> node != late).toList());
+        early.restoreDisk(old);
+        early.restart();
+        world.run(A_WHILE);
+
+        late.restart();
+
+        assertNeverServes(9);
+        assertNeverServes(9);
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void oldFoldersServeNothingWhileTheMapIsSilent(int replicas) {
+        start(replicas);
+        world.run(A_WHILE);
+        Map<SimulatedNode, Image> latest = goBackInTime();
+        var _ = world.isolate("west");
+
+        assertThat(world.runUntil(() -> serves(KERNEL), Duration.ofSeconds(50))).isFalse();
+        assertThat(new Operator(world, "west").health().problems())
+                .anyMatch(problem -> problem.matches("kernel 3 .*waits for the map.*override.*"));
+
+        putBack(latest);
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @ParameterizedTest(name = "it led: {0}")
+    @ValueSource(booleans = {true, false})
+    void norDoTwoBesideAReplicaThatWasPausedSinceTheyWereCopied(boolean isLeader) {
+        start(3);
+        List<SimulatedNode> others = new ArrayList<>(world.nodesIn("west"));
+        SimulatedNode paused = others.remove(isLeader ? others.indexOf(world.leaderOf(KERNEL)) : 2);
+        Map<SimulatedNode, Image> old = saveDisks(others);
+        paused.pause();
+        assertThat(count(2)).isEqualTo(2);
+        world.run(A_WHILE);
+        var _ = world.isolate("west");
+        old.forEach(SimulatedNode::restoreDisk);
+        others.forEach(SimulatedNode::restart);
+        paused.resume();
+        world.run(Duration.ofSeconds(2));
+
+        assertNeverServes(KERNEL);
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void anOverrideGoesOnWithoutTheMap(int replicas) {
+        start(replicas);
+        world.run(A_WHILE);
+        var _ = world.isolate("west");
+        world.nodesIn("west").forEach(SimulatedNode::losePower);
+        world.nodesIn("west").forEach(SimulatedNode::restart);
+        assertNeverServes(KERNEL);
+
+        override(KERNEL, "west");
+
+        assertThat(count(2)).isEqualTo(2);
+        world.heal();
+        world.run(A_WHILE);
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @Test
+    void nodesCanRestartInTurnWhileTheMapIsSilent() {
+        start(3);
+        world.run(A_WHILE);
+        var _ = world.isolate("west");
+
+        for (int restarts = 0; restarts < 6; restarts++) {
+            SimulatedNode node = world.nodesIn("west").get(restarts % 3);
+            node.crash();
+            node.restart();
+            world.run(Duration.ofSeconds(6));
+            assertThat(count(2 + restarts)).isEqualTo(2 + restarts);
+        }
+    }
+
+    @Test
+    void theOnlyKeeperWaitsForTheOtherNodesWhichRememberThroughAnOutage() {
+        start(1);
+        SimulatedNode keeper = world.node("east-0");
+        Image old = keeper.saveDisk();
+        world.nodesIn("east").subList(1, 3).forEach(SimulatedNode::crash);
+        clientOn(0).kernel();
+        world.run(A_WHILE);
+        world.losePower();
+        keeper.restoreDisk(old);
+        world.nodesIn("east").forEach(SimulatedNode::restart);
+        assertNeverServes(0);
+
+        world.heal();
+
+        assertNeverServes(0);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
+    }
+
     @Test
     void aFolderThatMissedAFalseFoundingIsSetAside() {
         start(3);
@@ -232,6 +366,10 @@ class ForgottenPastTest {
     /** Returns the disks that have the second call. */
     private Map<SimulatedNode, Image> goBackInTime(int replicas) {
         start(replicas);
+        return goBackInTime();
+    }
+
+    private Map<SimulatedNode, Image> goBackInTime() {
         Map<SimulatedNode, Image> old = saveDisks(world.nodesIn("west"));
         count(2);
         world.run(Duration.ofSeconds(5));
@@ -252,6 +390,11 @@ class ForgottenPastTest {
         world.heal();
         var _ = tally.count(3);
         world.run(A_WHILE);
+    }
+
+    private void override(int group, String region) {
+        assertThat(new Operator(world, region).ask(new AdminRequest.OverrideGate(group)))
+                .isEqualTo(new AdminReply.Done());
     }
 
     private long count(long number) {
