@@ -56,7 +56,11 @@ final class RocksCheckpoint implements Checkpoint {
 
     private static final int SURVEYED_DELETIONS = 10_000;
 
-    private record Rollback(RocksManifest manifest, Mark mark) {}
+    private record Rollback(RocksManifest manifest, @Nullable Mark mark) {
+        LogPosition position() {
+            return mark == null ? LogPosition.ORIGIN : mark.position();
+        }
+    }
 
     private final RealDisk folder;
     private final Options options;
@@ -82,7 +86,7 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
-    /** The checkpoint as it was before its last write, if that alone is damaged. */
+    /** The checkpoint as it was before its last write, if that alone is damaged. Before its first it was empty. */
     private static Rollback rollback(RealDisk folder, Options shared, DamageException damage) {
         RocksManifest manifest = RocksManifest.withoutLastRecord(folder);
         if (manifest == null) {
@@ -91,9 +95,7 @@ final class RocksCheckpoint implements Checkpoint {
         try (Options options = new Options(shared).setDbPaths(List.of(new DbPath(folder.path(), Long.MAX_VALUE)))) {
             Mark mark =
                     manifest.tryOut(draft -> inspect(folder, draft, options)).mark();
-            if (mark != null) {
-                return new Rollback(manifest, mark);
-            }
+            return new Rollback(manifest, mark);
         } catch (DamageException older) {
             damage.addSuppressed(older);
         }
@@ -129,7 +131,7 @@ final class RocksCheckpoint implements Checkpoint {
             inspect(folder, folder.path(), shared);
         } catch (DamageException damage) {
             Rollback rollback = rollback(folder, shared, damage);
-            if (!rollback.mark.position().equals(inspected)) {
+            if (!rollback.position().equals(inspected)) {
                 throw damage;
             }
             rollback.manifest.install();

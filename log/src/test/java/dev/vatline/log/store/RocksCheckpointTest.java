@@ -164,6 +164,29 @@ final class RocksCheckpointTest {
         }
     }
 
+    /** The power failed as its record was written, and the last sector of that stayed blank. */
+    @Test
+    void aFirstWriteWhoseRecordIsTornIsTakenBack() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        Mark mark = new Mark(new LogPosition(5, 1), Members.founders(List.of(0)), new BitSet());
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(List.of(mark.toCell()));
+        }
+        byte[] list = Files.readAllBytes(find(disk, "MANIFEST"));
+        Arrays.fill(list, list.length - 20, list.length, (byte) 0);
+        Files.write(find(disk, "MANIFEST"), list);
+
+        assertThat(new RocksCheckpoints().inspect(disk)).isEqualTo(new Checkpoints.Contents(null, true));
+        assertThatThrownBy(() -> new RocksCheckpoints().takeBackTo(disk, mark.position()))
+                .isInstanceOf(DamageException.class);
+        new RocksCheckpoints().takeBackTo(disk, LogPosition.ORIGIN);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            assertThat(Mark.of(checkpoint)).isNull();
+            checkpoint.write(List.of(mark.toCell()));
+        }
+        assertThat(new RocksCheckpoints().inspect(disk)).isEqualTo(new Checkpoints.Contents(mark, false));
+    }
+
     /** The log before the last write may be gone, and only the caller knows. */
     @Test
     void aLastWriteThatLooksDamagedOnlyAfterItsInspectionIsKept() throws IOException {
