@@ -239,7 +239,7 @@ public final class ClockComparison {
         open.answers.put(peer, wall);
         if (!fits(wall) || (agreed != null && !fits(agreed))) {
             widen(open, peers().jury());
-        } else if (agreed == null && !time.isAgreed() && open.answers.keySet().containsAll(peers().usual()) && open.askedMillis >= askRegionMillis) {
+        } else if (agreed == null && !time.isAgreed() && peers().isPioneer() && open.answers.keySet().containsAll(peers().usual()) && open.askedMillis >= askRegionMillis) {
             askRegionMillis = open.askedMillis + PERIOD_MILLIS;
             widen(open, peers().witnesses());
         }

@@ -30,6 +30,7 @@ final class ClockPeers {
     private final Set<Integer> otherZones;
     private final Set<Integer> neighbours;
     private final Set<Integer> jury;
+    private final boolean isPioneer;
 
     ClockPeers(int self, Charter charter) {
         Member own = charter.map().node(self);
@@ -54,6 +55,7 @@ final class ClockPeers {
         List<Member> apart =
                 near.stream().filter(node -> !node.place().equals(own.place())).toList();
         region = idsOf(near.stream());
+        isPioneer = near.size() <= MOST_NEIGHBOURS || near.stream().filter(node -> node.id() < self).count() % (LEAST_PEERS + 1) == 0;
         otherZones = idsOf(apart.stream());
         neighbours = idsOf(Stream.concat(
                 near.stream().limit(MOST_NEIGHBOURS + SPARE_NEIGHBOURS),
@@ -82,6 +84,11 @@ final class ClockPeers {
     /** Those that it asks to confirm the time before it troubles the whole jury. */
     Set<Integer> witnesses() {
         return region.size() < LEAST_PEERS ? jury : neighbours;
+    }
+
+    /** Whether it asks its witnesses as soon as its usual peers have started too. In a large region few do, and tell the rest. */
+    boolean isPioneer() {
+        return isPioneer;
     }
 
     /** Those that it asks as well, when it has yet to learn the time so long after its start. Most may still be down. */

@@ -111,25 +111,21 @@ public final class KernelClock implements TimeWitness {
     private void confirmNews() {
         if (!isConfirmingNews && time.newsHops() == 0) {
             isConfirmingNews = true;
-            confirmAndRest(NEWS_GAP_NANOS, () -> {
+            time.confirm(loop, () -> loop.execute(() -> loop.schedule(NEWS_GAP_NANOS, () -> {
                 isConfirmingNews = false;
                 confirmNews();
-            });
+            })));
         }
     }
 
     private void confirmHearsay() {
         if (!isConfirmingHearsay && time.newsHops() > 0) {
             isConfirmingHearsay = true;
-            confirmAndRest(HEARSAY_GAP_NANOS, () -> {
+            loop.schedule(HEARSAY_GAP_NANOS, () -> time.confirm(loop, () -> loop.execute(() -> {
                 isConfirmingHearsay = false;
                 confirmHearsay();
-            });
+            })));
         }
-    }
-
-    private void confirmAndRest(long nanos, Runnable then) {
-        time.confirm(loop, () -> loop.execute(() -> loop.schedule(nanos, then)));
     }
 
     /** Comes before any other input. */

@@ -209,10 +209,12 @@ class ClocksTest {
 
         Stream.of(first.split(" ")).map(world::node).forEach(SimulatedNode::restart);
         world.run(Duration.ofSeconds(20));
-        assertThat(world.node("east-0").drivers()).isEmpty();
+        assertThat(world.nodes()).allMatch(node -> node.drivers().isEmpty());
         world.node(last).restart();
-        assertThat(world.runUntil(() -> !world.node("east-0").drivers().isEmpty(), Duration.ofSeconds(30)))
+        assertThat(world.runUntil(() -> !world.node("east-1").drivers().isEmpty(), Duration.ofSeconds(30)))
                 .isTrue();
+        // The only keeper's own kernel also waits for half of the other nodes.
+        world.node("west-3").restart();
         assertThat(notes()).hasSize(2);
         assertOnTime();
     }
