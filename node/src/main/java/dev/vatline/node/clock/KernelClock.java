@@ -60,6 +60,9 @@ public final class KernelClock implements TimeWitness {
      * the next three bits say how many nodes that has come through.
      */
     public long sureMillis() {
+        // Each marked packet makes its receiver's turns ask, so the mark should not last.
+        confirmNews();
+        confirmHearsay();
         int hops = time.newsHops();
         int mark = hops == ClusterTime.NO_NEWS ? 0 : 2 * hops + 1;
         return time.isSure(loop) ? Math.max(0, nowMillis() / MARKS * MARKS + mark) : 0;
@@ -75,7 +78,6 @@ public final class KernelClock implements TimeWitness {
             hearNews();
         } else if (sureMillis % 2 != 0) {
             time.doubtAfterNews(Math.floorMod(sureMillis, MARKS) / 2 + 1);
-            confirmHearsay();
         } else if (aheadMillis < -ClusterTime.TOLERANCE_MILLIS) {
             doubt();
         }
@@ -84,7 +86,6 @@ public final class KernelClock implements TimeWitness {
     /** Comes before input from someone who may have stayed awake. Until the time is confirmed, this node's packets vouch for none. */
     public void hearNews() {
         time.doubtAfterNews(0);
-        confirmNews();
     }
 
     /** Runs what takes a client's packet, now or {@linkplain NewsGate a moment later}. */

@@ -381,8 +381,7 @@ public final class KernelDriver {
 
     private void seal() {
         List<Output> outputs = kernel.seal();
-        long sureMillis = clock.sureMillis();
-        outputs.replaceAll(output -> output instanceof Output.ForKernel packet ? packet.sealedAt(sureMillis) : output);
+        outputs.replaceAll(output -> output instanceof Output.ForKernel packet ? packet.sealedAt(clock.sureMillis()) : output);
         pressure.sealed(outputs);
         if (!readers.isEmpty()) {
             readers.remove().run();

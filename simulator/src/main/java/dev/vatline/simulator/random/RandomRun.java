@@ -147,6 +147,9 @@ public final class RandomRun {
             startUnmounted(world);
         }
         operator.finish();
+        if (setting.hasOldStart()) {
+            new OldFolders(world).play();
+        }
         world.await(takeover);
         world.run(Duration.ofMillis(1));
         outsiders.forEach(Outsider::awaitSession);

@@ -222,6 +222,11 @@ public record Setting(
         return faults.contains(Fault.BLACKOUT) && seed % 7 == 3;
     }
 
+    /** Whether the faults end with nodes that start on old folders while the map is down. */
+    boolean hasOldStart() {
+        return faults.contains(Fault.BLACKOUT) && seed % 7 == 5 && !chores.contains(Chore.ABANDON);
+    }
+
     /** How many zones a region has. Two cannot keep a majority out of both. */
     int zones() {
         return new int[] {0, 0, 0, 2, 3, 3}[new SplittableRandom(seed * 79).nextInt(6)];

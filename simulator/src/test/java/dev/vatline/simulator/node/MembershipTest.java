@@ -115,7 +115,7 @@ class MembershipTest {
     }
 
     @Test
-    void callsGoOnWithoutTheKeepersAlsoAcrossARestart() {
+    void callsGoOnWithoutTheKeepersAlsoAcrossRestartsInTurn() {
         start(World.plan());
         add("south-new", "south");
         operator.awaitMap(map -> map.kernels().size() == 10);
@@ -125,8 +125,11 @@ class MembershipTest {
         world.node("east-0").losePower();
         world.node("west-0").losePower();
         List<SimulatedNode> south = world.nodesIn("south");
-        south.forEach(SimulatedNode::losePower);
-        south.forEach(SimulatedNode::restart);
+        for (SimulatedNode node : south) {
+            node.losePower();
+            node.restart();
+            world.run(Duration.ofSeconds(6));
+        }
 
         assertThat(client.await(tally.count(1))).isEqualTo(1);
         traffic.finish();

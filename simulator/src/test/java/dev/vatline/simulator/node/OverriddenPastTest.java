@@ -1,5 +1,7 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.peer.PeerMessage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -172,7 +174,7 @@ class OverriddenPastTest {
         assertArrivedOrStopped(diary);
     }
 
-    /** That replica has the best log, so it leads, and it has no restart of its own to make it wary. */
+    /** That replica has the best log, and only the others' restarts to make it wary. */
     @Test
     void aReusedNumberIsNoticedIfTwoAreOldBesideAThirdThatLagsAndNeverRestarted() {
         Supplier<String> diary = startDiary(3);
@@ -180,6 +182,7 @@ class OverriddenPastTest {
                 .filter(node -> node != world.leaderOf(kernel))
                 .findFirst()
                 .orElseThrow();
+        world.run(A_WHILE);
         Map<SimulatedNode, Image> old = saveDisks();
         old.remove(lagging);
         dictate("first");
@@ -198,8 +201,9 @@ class OverriddenPastTest {
         Cut outside = world.isolate("west");
         cut.mend();
         old.keySet().forEach(SimulatedNode::restart);
+        assertThat(world.runUntil(this::serves, A_WHILE)).as("it serves without the map").isFalse();
+        override();
         world.runUntil(this::serves);
-        assertThat(world.leaderOf(kernel)).isEqualTo(lagging);
         assertThat(diary.get()).isEqualTo("firstbefore");
         try (Client client = client()) {
             client.await(client.lookup("aide", Scribe.class).dictate("after"));
@@ -256,6 +260,7 @@ class OverriddenPastTest {
     private Supplier<String> loseAOneWayCallUnnoticed(int replicas) {
         Supplier<String> diary = startDiary(replicas);
         world.run(A_WHILE);
+        awaitCheckIn();
         Map<SimulatedNode, Image> old = saveDisks();
         try (Client client = client()) {
             client.await(client.lookup("aide", Scribe.class).dictate("before"));
@@ -265,6 +270,13 @@ class OverriddenPastTest {
         assertThat(diary.get()).isEqualTo("before");
         assertThat(serves()).as("nobody has noticed").isTrue();
         return diary;
+    }
+
+    private void awaitCheckIn() {
+        AtomicBoolean isSent = new AtomicBoolean();
+        var leader = world.leaderOf(kernel).host();
+        world.network().tap((from, to, packet) -> isSent.compareAndSet(false, from.equals(leader) && !isSent.get() && to.equals(world.node("east-0").host()) && PeerMessage.decode(packet) instanceof PeerMessage.CheckIn));
+        world.runUntil(isSent::get);
     }
 
     private void dictateUnheardAndChangeLeader() {
