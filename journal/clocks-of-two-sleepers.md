@@ -19,4 +19,4 @@ Without the rule on news, one of the seven cases of `ClocksTest.twoSleepers*` se
 
 **Cost.** News makes a kernel ask two peers, at most once in 5 ms. That was not measured by itself. Turns that use time now wait if only two nodes of a large cluster run.
 
-**What remains.** Two of a region's three, or three of a larger one, are most of the clocks that they ask. Whichever nodes a node asks, it cannot tell that they all slept with it.
+**What that left**, until [later rules](clocks-of-many-sleepers.md). Two of a region's three, or three of a larger one, are most of the clocks that they ask. Whichever nodes a node asks, it cannot tell that they all slept with it.

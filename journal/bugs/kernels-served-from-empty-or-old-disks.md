@@ -16,7 +16,7 @@ If a peer noticed, three replicas only reopened in turn for ever, and `abandon` 
 
 A cluster that loses every data folder at once needs [a record outside them](empty-folders-founded-a-new-cluster.md).
 
-**Cost.** A new kernel needs the map to have a leader, and a new map waits up to nine seconds for absent nodes. A restarted node's first leaders wait about two seconds if the keepers do not answer, and then serve unchecked until they do.
+**Cost.** A new kernel needs the map to have a leader, and a new map waits up to nine seconds for absent nodes. A restarted node's first leaders waited about two seconds if the keepers did not answer, and then [served unchecked](old-folders-served-beside-a-silent-map.md).
 The keepers commit up to twice a second under load. They know nothing of the last three seconds, and with one replica they share a disk with their own node's kernels.
 
 **Tests.** `ForgottenPastTest`, which also has the gaps that remain. `RestoreTest` now makes its unrestored kernels by restoring only one region, since a restored kernel that is wiped later is stopped earlier, at the gate.

@@ -1,10 +1,10 @@
 package dev.vatline.log.rejoin;
 
-import java.util.function.BooleanSupplier;
 import dev.vatline.log.Replica;
 import dev.vatline.log.raft.Fitness;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */

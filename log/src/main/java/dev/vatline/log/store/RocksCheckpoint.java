@@ -56,7 +56,8 @@ final class RocksCheckpoint implements Checkpoint {
 
     private static final int SURVEYED_DELETIONS = 10_000;
 
-    private record Rollback(RocksManifest manifest, @Nullable Mark mark) {
+    private record Rollback(
+            RocksManifest manifest, @Nullable Mark mark) {
         LogPosition position() {
             return mark == null ? LogPosition.ORIGIN : mark.position();
         }

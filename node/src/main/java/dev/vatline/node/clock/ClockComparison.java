@@ -1,8 +1,6 @@
 package dev.vatline.node.clock;
 
 import dev.vatline.node.charter.Charter;
-import java.util.TreeSet;
-import java.util.Objects;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
@@ -13,9 +11,11 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -186,7 +186,8 @@ public final class ClockComparison {
 
     /** A node that has long waited for the time asks once in a round, since each peer that starts asks it and is asked back. */
     private void askAll() {
-        if (round != null && loop.elapsedMillis() - (time.isAgreed() ? round.askedMillis : startedMillis) < ROUND_MILLIS) {
+        if (round != null
+                && loop.elapsedMillis() - (time.isAgreed() ? round.askedMillis : startedMillis) < ROUND_MILLIS) {
             round.peers.forEach(this::askAgain);
         }
     }
@@ -195,7 +196,9 @@ public final class ClockComparison {
         nextRoundMillis = nowMillis + PERIOD_MILLIS;
         Set<Integer> peers = peers().usual();
         time.setAlone(peers.isEmpty());
-        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
+        round = peers.isEmpty()
+                ? null
+                : new Round(nowMillis, ownMillis, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
         if (round != null) {
             widen(round, peers);
         }
@@ -239,7 +242,11 @@ public final class ClockComparison {
         open.answers.put(peer, wall);
         if (!fits(wall) || (agreed != null && !fits(agreed))) {
             widen(open, peers().jury());
-        } else if (agreed == null && !time.isAgreed() && peers().isPioneer() && open.answers.keySet().containsAll(peers().usual()) && open.askedMillis >= askRegionMillis) {
+        } else if (agreed == null
+                && !time.isAgreed()
+                && peers().isPioneer()
+                && open.answers.keySet().containsAll(peers().usual())
+                && open.askedMillis >= askRegionMillis) {
             askRegionMillis = open.askedMillis + PERIOD_MILLIS;
             widen(open, peers().witnesses());
         }
@@ -304,7 +311,9 @@ public final class ClockComparison {
         Optional<ClockMajority> majority = verdict(ended, true);
         if (majority.isPresent()) {
             follow(majority.get());
-        } else if (!time.isAgreed() && readings.size() > ClockPeers.LEAST_PEERS && readings.size() > peers().jury().size()) {
+        } else if (!time.isAgreed()
+                && readings.size() > ClockPeers.LEAST_PEERS
+                && readings.size() > peers().jury().size()) {
             // No clock is well set. A start needs some time, and the middle one is not at any single clock's mercy.
             follow(new ClockMajority(readings, majorityOf(readings.size())));
         } else if (!time.isAgreed() && !hasWarned) {

@@ -3,7 +3,6 @@ package dev.vatline.node.clock;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +54,8 @@ final class ClockPeers {
         List<Member> apart =
                 near.stream().filter(node -> !node.place().equals(own.place())).toList();
         region = idsOf(near.stream());
-        isPioneer = near.size() <= MOST_NEIGHBOURS || near.stream().filter(node -> node.id() < self).count() % (LEAST_PEERS + 1) == 0;
+        isPioneer = near.size() <= MOST_NEIGHBOURS
+                || near.stream().filter(node -> node.id() < self).count() % (LEAST_PEERS + 1) == 0;
         otherZones = idsOf(apart.stream());
         neighbours = idsOf(Stream.concat(
                 near.stream().limit(MOST_NEIGHBOURS + SPARE_NEIGHBOURS),

@@ -1,11 +1,11 @@
 package dev.vatline.node.clock;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 
 /** What time it is, as far as this node knows. {@link ClockComparison} sets it, and any loop may read it. */

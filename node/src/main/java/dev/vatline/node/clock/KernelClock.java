@@ -92,7 +92,10 @@ public final class KernelClock implements TimeWitness {
     public void admit(Runnable packet, boolean mayWait) {
         gate.offer(
                 packet,
-                mayWait && time.mostSleepers() > 1 && !time.lacksWitness() && loop.steadyMillis() < muchReadUntilMillis);
+                mayWait
+                        && time.mostSleepers() > 1
+                        && !time.lacksWitness()
+                        && loop.steadyMillis() < muchReadUntilMillis);
     }
 
     /** Comes before input that must not overtake clients' packets. */
@@ -112,20 +115,26 @@ public final class KernelClock implements TimeWitness {
     private void confirmNews() {
         if (!isConfirmingNews && time.newsHops() == 0) {
             isConfirmingNews = true;
-            time.confirm(loop, () -> loop.execute(() -> loop.schedule(NEWS_GAP_NANOS, () -> {
-                isConfirmingNews = false;
-                confirmNews();
-            })));
+            time.confirm(
+                    loop,
+                    () -> loop.execute(() -> loop.schedule(NEWS_GAP_NANOS, () -> {
+                        isConfirmingNews = false;
+                        confirmNews();
+                    })));
         }
     }
 
     private void confirmHearsay() {
         if (!isConfirmingHearsay && time.newsHops() > 0) {
             isConfirmingHearsay = true;
-            loop.schedule(HEARSAY_GAP_NANOS, () -> time.confirm(loop, () -> loop.execute(() -> {
-                isConfirmingHearsay = false;
-                confirmHearsay();
-            })));
+            loop.schedule(
+                    HEARSAY_GAP_NANOS,
+                    () -> time.confirm(
+                            loop,
+                            () -> loop.execute(() -> {
+                                isConfirmingHearsay = false;
+                                confirmHearsay();
+                            })));
         }
     }
 

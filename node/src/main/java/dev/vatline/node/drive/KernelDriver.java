@@ -381,7 +381,8 @@ public final class KernelDriver {
 
     private void seal() {
         List<Output> outputs = kernel.seal();
-        outputs.replaceAll(output -> output instanceof Output.ForKernel packet ? packet.sealedAt(clock.sureMillis()) : output);
+        outputs.replaceAll(
+                output -> output instanceof Output.ForKernel packet ? packet.sealedAt(clock.sureMillis()) : output);
         pressure.sealed(outputs);
         if (!readers.isEmpty()) {
             readers.remove().run();

@@ -1,7 +1,7 @@
 package dev.vatline.node.map;
 
-import dev.vatline.base.Encoder;
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.peer.Progress;
@@ -111,7 +111,8 @@ public final class KernelPasts {
 
     /** Whether the next answer must wait for a commit of the keepers. */
     boolean needsProof() {
-        return proofs.get() <= outdatedProofs.get() || !reports.keySet().stream().allMatch(this::hasBegun);
+        return proofs.get() <= outdatedProofs.get()
+                || !reports.keySet().stream().allMatch(this::hasBegun);
     }
 
     /** Takes the keepers' answer, on the first loop. Returns whether a replica may have been waiting for it. */

@@ -130,7 +130,8 @@ public final class MapSync implements MapLeader.Outlet {
 
     private boolean holdsUnansweredKernel() {
         return self.map().kernels().stream()
-                .anyMatch(seat -> !isAnsweredFor(seat.kernel()) && seat.holders().contains(self.id()));
+                .anyMatch(
+                        seat -> !isAnsweredFor(seat.kernel()) && seat.holders().contains(self.id()));
     }
 
     /** The saved charter, or the first one if none is saved or its file is damaged. */

@@ -1,14 +1,14 @@
 package dev.vatline.node.peer;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.vatline.kernel.Output;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Carries one loop's messages to and from other nodes. It handles what is about routes, and hands the rest on. */

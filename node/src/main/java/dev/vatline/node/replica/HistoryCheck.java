@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * whichever replica leads, and however late the keepers hear of it.
  */
 final class HistoryCheck {
-    private static final String AWAITS_MAP = "it waits for the map's leader to say how far it had come, since its folders may be old."
-            + " If the map and its nodes cannot be brought back, and these are the latest folders, see `vatline override --help`";
+    private static final String AWAITS_MAP =
+            "it waits for the map's leader to say how far it had come, since its folders may be old."
+                    + " If the map and its nodes cannot be brought back, and these are the latest folders, see `vatline override --help`";
     private static final String AWAITS_TERM = "it waits for an election after an override";
     private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};
 

@@ -1,6 +1,5 @@
 package dev.vatline.node.replica;
 
-import dev.vatline.node.peer.Lane;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Versions;
@@ -26,6 +25,7 @@ import dev.vatline.node.migration.GroupMigrator;
 import dev.vatline.node.migration.LeaderMigration;
 import dev.vatline.node.migration.ServingMigration;
 import dev.vatline.node.migration.StoredGroup;
+import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;

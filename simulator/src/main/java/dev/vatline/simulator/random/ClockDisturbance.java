@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import java.util.Comparator;
 import dev.vatline.client.Client;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Step;
@@ -9,6 +8,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -50,7 +50,8 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
         List<SimulatedNode> sleepers = new ArrayList<>();
         for (SimulatedNode node : nodes) {
             List<SimulatedNode> region = world.nodesIn(node.host().region());
-            long awake = region.stream().filter(each -> !sleepers.contains(each)).count();
+            long awake =
+                    region.stream().filter(each -> !sleepers.contains(each)).count();
             if (sleepers.size() < wanted && (region.size() < 3 || awake > 1)) {
                 sleepers.add(node);
             }

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.model;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -475,7 +475,9 @@ class ClocksTest {
         start(threeNodes().nodesPerRegion(9).replicas(1));
         List<Errand> errands = Stream.of(0, 1, 2)
                 .map(kernel -> client.await(client.create(
-                        "errand-" + kernel, Errand.class, Blueprint.of(Runner.class).onKernel(kernel))))
+                        "errand-" + kernel,
+                        Errand.class,
+                        Blueprint.of(Runner.class).onKernel(kernel))))
                 .toList();
         List<Errand> others = List.copyOf(errands.subList(1, 3));
         useDeskOn(3);

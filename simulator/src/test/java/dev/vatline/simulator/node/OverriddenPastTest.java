@@ -1,7 +1,5 @@
 package dev.vatline.simulator.node;
 
-import dev.vatline.node.peer.PeerMessage;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -11,6 +9,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -22,6 +21,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,7 +201,9 @@ class OverriddenPastTest {
         Cut outside = world.isolate("west");
         cut.mend();
         old.keySet().forEach(SimulatedNode::restart);
-        assertThat(world.runUntil(this::serves, A_WHILE)).as("it serves without the map").isFalse();
+        assertThat(world.runUntil(this::serves, A_WHILE))
+                .as("it serves without the map")
+                .isFalse();
         override();
         world.runUntil(this::serves);
         assertThat(diary.get()).isEqualTo("firstbefore");
@@ -275,7 +277,13 @@ class OverriddenPastTest {
     private void awaitCheckIn() {
         AtomicBoolean isSent = new AtomicBoolean();
         var leader = world.leaderOf(kernel).host();
-        world.network().tap((from, to, packet) -> isSent.compareAndSet(false, from.equals(leader) && !isSent.get() && to.equals(world.node("east-0").host()) && PeerMessage.decode(packet) instanceof PeerMessage.CheckIn));
+        world.network()
+                .tap((from, to, packet) -> isSent.compareAndSet(
+                        false,
+                        from.equals(leader)
+                                && !isSent.get()
+                                && to.equals(world.node("east-0").host())
+                                && PeerMessage.decode(packet) instanceof PeerMessage.CheckIn));
         world.runUntil(isSent::get);
     }
 

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.programs;
 
-import dev.vatline.simulator.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.values.directory.Move;
