@@ -315,7 +315,7 @@ public final class MapLeader {
         boolean isComplete = roll.isComplete(self.map());
         List<Integer> nodes = unproven.keySet().stream()
                 .filter(node ->
-                        isAlone() && node == self.id() ? isComplete && isReminded() : isComplete || !records.isNew())
+                        (isAlone() && node == self.id()) ? isComplete && isReminded() : isComplete || !records.isNew())
                 .toList();
         List<Runnable> waiting =
                 nodes.stream().map(unproven::get).filter(Objects::nonNull).toList();
