@@ -71,7 +71,7 @@ final class RowCopies {
         List<Contents> copies = new ArrayList<>(row.got);
         requireNoneOutdated(put, row);
         boolean isPutBack = isEarlierCopy(put, row);
-        if ((isPutBack || !copies.isEmpty()) && !row.put.containers().isEmpty()) {
+        if (!row.put.containers().isEmpty()) {
             copies.add(row.put);
         }
         if (isPutBack) {

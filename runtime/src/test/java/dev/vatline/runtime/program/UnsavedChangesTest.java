@@ -35,6 +35,7 @@ class UnsavedChangesTest {
                 "t.update(1L, a -> a).holds().add(30L); t.update(1L, a -> a);",
                 "Acct a = t.get(1L), b = t.get(1L); for (Acct c : List.of(a, b)) { c.holds().add(2L); t.put(1L, new Acct(0, c.holds())); }",
                 "Acct a = t.update(1L, old -> old); t.get(1L).holds().add(30L); t.put(1L, new Acct(70, a.holds()));",
+                "Acct a = t.get(1L), b = t.update(1L, old -> old); t.put(1L, new Acct(0, b.holds())); t.put(1L, a); b.holds().add(2L);",
                 "queues.update(1L, q -> q).clear();",
                 "queues.update(2L, new ArrayDeque<>(), q -> { q.add(7L); return q; }).clear();",
                 "var q = queues.getOrDefault(2L, new ArrayDeque<>()); q.add(7L); queues.put(2L, q); q.clear();",
