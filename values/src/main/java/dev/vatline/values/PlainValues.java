@@ -1,5 +1,7 @@
 package dev.vatline.values;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
@@ -42,9 +44,37 @@ public final class PlainValues {
         }
     }
 
+    /** Each {@link Packed} in one of Vatline's own values. A program's record could be mistaken for one. */
+    public static List<Value> packedIn(Value value) {
+        Map<Object, Long> names = new HashMap<>();
+        for (long name : value.references()) {
+            names.put(reference(name), name);
+        }
+        return packedIn(of(value), names).toList();
+    }
+
+    private static Stream<Value> packedIn(@Nullable Object plain, Map<Object, Long> names) {
+        return switch (plain) {
+            case Map<?, ?> fields
+            when fields.get("bytes") instanceof byte[] bytes && fields.get("references") instanceof List<?> references ->
+                Stream.of(new Value(
+                        bytes,
+                        references.stream()
+                                .mapToLong(each -> names.getOrDefault(each, Names.NONE))
+                                .toArray()));
+            case Map<?, ?> fields -> fields.values().stream().flatMap(field -> packedIn(field, names));
+            case List<?> items -> items.stream().flatMap(item -> packedIn(item, names));
+            case null, default -> Stream.empty();
+        };
+    }
+
+    private static Map<String, String> reference(long name) {
+        return Map.of("$reference", Names.show(name));
+    }
+
     private static @Nullable Object item(ValueReader in) {
         if (in.isReference()) {
-            return Map.of("$reference", Names.show(in.name()));
+            return reference(in.name());
         }
         return switch (in.token()) {
             case LIST -> {

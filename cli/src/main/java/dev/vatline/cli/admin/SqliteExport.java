@@ -48,6 +48,7 @@ final class SqliteExport implements CutReader.Listener {
     private final Map<Long, String> programs = new HashMap<>();
     private final Map<Long, String> classNames = new HashMap<>();
     private final KeyTypes keyTypes = new KeyTypes();
+    private final PackedCalls packed = new PackedCalls();
 
     private SqliteExport(Connection database) {
         this.database = database;
@@ -62,6 +63,7 @@ final class SqliteExport implements CutReader.Listener {
             SqliteExport export = new SqliteExport(database);
             export.insert("cut", backup.manifest().started().toString());
             backup.list(export.keyTypes);
+            backup.list(export.packed);
             backup.list(export);
             statement.executeUpdate(FINISH);
             database.commit();
@@ -103,10 +105,15 @@ final class SqliteExport implements CutReader.Listener {
                 TableKeys.table(rowKey),
                 shown,
                 json(PlainValues.of(value)));
+        packed.inRow(object, TableKeys.table(rowKey), value)
+                .forEach(message -> insertCall(Names.show(object), message, "service"));
     }
 
     @Override
     public void step(long vat, long object, Value message, OptionalLong deadlineMillis) {
+        if (packed.isService(vat)) {
+            return;
+        }
         String deadline = deadlineMillis.isPresent()
                 ? Instant.ofEpochMilli(deadlineMillis.getAsLong()).toString()
                 : null;
@@ -122,17 +129,27 @@ final class SqliteExport implements CutReader.Listener {
     /** Each later message of a chain waits for the result of the one before it, which has no name yet. */
     @Override
     public void call(CutReader.Stage stage, Call call) {
-        String target = Names.show(call.target());
-        for (Parcel parcel : call.steps().toList()) {
-            insert(
-                    "calls",
-                    null,
-                    target,
-                    PlainValues.label(parcel.value().bytes()),
-                    arguments(parcel.value()),
-                    (target == null ? CutReader.Stage.PROMISE : stage).name().toLowerCase(Locale.ROOT));
-            target = null;
-        }
+        List<Value> chain = call.steps().toList().stream().map(Parcel::value).toList();
+        packed.inCall(call.target(), chain.getFirst())
+                .forEach(message -> insertCall(Names.show(call.target()), message, nameOf(stage)));
+        chain.stream().skip(1).forEach(this::insertAwaiting);
+    }
+
+    @Override
+    public void hostStep(Value message) {
+        PackedCalls.forHost(message).forEach(this::insertAwaiting);
+    }
+
+    private void insertAwaiting(Value message) {
+        insertCall(null, message, nameOf(CutReader.Stage.PROMISE));
+    }
+
+    private void insertCall(@Nullable String target, Value message, String stage) {
+        insert("calls", null, target, PlainValues.label(message.bytes()), arguments(message), stage);
+    }
+
+    private static String nameOf(CutReader.Stage stage) {
+        return stage.name().toLowerCase(Locale.ROOT);
     }
 
     private static String arguments(Value message) {

@@ -1,5 +1,11 @@
 package dev.vatline.cli.admin;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.vatline.values.service.ServicePolicy;
+import java.util.function.ObjLongConsumer;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,7 +53,7 @@ class ExportTest {
     private static final String MOVING = """
             SELECT coalesce(sum(arguments ->> 0), 0)
             FROM (SELECT method, arguments FROM calls UNION ALL SELECT method, arguments FROM steps)
-            WHERE method IN ('deposit', 'send')""";
+            WHERE method IN ('deposit', 'send', 'exchange', '<init>')""";
 
     /** Money is in a row, then in a step, then in a call. */
     public interface Purse extends Remote {
@@ -56,6 +62,10 @@ class ExportTest {
         Promise<Void> deposit(long cents, String note);
 
         Purse find(Purse other);
+
+        void payOut(long cents);
+
+        void endow(long cents);
     }
 
     /** Its steps. */
@@ -97,6 +107,33 @@ class ExportTest {
         @Override
         public Purse find(Purse other) {
             return other;
+        }
+
+        @Override
+        public void payOut(long amount) {
+            cents.update("EUR", 0L, held -> held - amount);
+            var _ = directory().service("bank", Exchange.class, "lane " + amount % 3).exchange(amount, this);
+        }
+
+        @Override
+        public void endow(long amount) {
+            cents.update("EUR", 0L, held -> held - amount);
+            Blueprint fund = Blueprint.of(Fund.class, amount);
+            var _ = directory().create("fund " + uniqueId(), Remote.class, amount % 2 == 0 ? fund : fund.beside(vatName()));
+        }
+    }
+
+    /** A service has a method of this name for its own use too. */
+    public interface Exchange extends Remote {
+        Promise<Void> exchange(long cents, Purse payer);
+    }
+
+    /** Gets its money through its constructor. */
+    public static final class Fund extends Durable<Void> implements Remote {
+        private final Table<String, Long> cents = table();
+
+        public Fund(long amount) {
+            cents.put("EUR", amount);
         }
     }
 
@@ -266,6 +303,31 @@ class ExportTest {
         assertThat(ask(before, calls)).isNull();
         assertThat(ask(after, calls)).isEqualTo("tilltake[900]parked");
         assertThat(unseen.failure()).isPresent();
+    }
+
+    @ParameterizedTest(name = "to a service: {0}")
+    @ValueSource(booleans = {true, false})
+    void moneyAddsUpOnItsWayToAServiceOrANewVat(boolean toService) throws Exception {
+        World world = World.plan().nodesPerRegion(1).replicas(1).start();
+        Client client = world.client("east");
+        client.await(client.frontDesk().createService("bank", ServicePolicy.DEFAULT, Optional.empty()));
+        keepSpending(world, open(world, client), toService ? Purse::payOut : Purse::endow);
+        Set<String> stages = new TreeSet<>();
+
+        for (int cut = 0; cut < 12; cut++) {
+            Path file = folder.resolve(cut + ".db");
+            export(backUp(world, "backup " + cut), file);
+
+            assertThat(Long.parseLong(ask(file, SAVED)) + Long.parseLong(ask(file, MOVING)))
+                    .isEqualTo(PURSES * 1_000_000L);
+            stages.addAll(List.of(ask(file, "SELECT coalesce(group_concat(DISTINCT stage), '') FROM calls").split(",")));
+        }
+        assertThat(stages).contains("link", toService ? "service" : "promise");
+    }
+
+    private static void keepSpending(World world, List<Purse> purses, ObjLongConsumer<Purse> spend) {
+        spend.accept(purses.get(world.random().nextInt(PURSES)), world.random().nextLong(1, 100));
+        world.after(Duration.ofMillis(world.random().nextInt(40)), () -> keepSpending(world, purses, spend));
     }
 
     private Path copyStopped(World world, String name) {

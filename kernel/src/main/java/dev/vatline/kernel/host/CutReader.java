@@ -55,6 +55,9 @@ public final class CutReader {
 
         default void call(Stage stage, Call call) {}
 
+        /** A step that a kernel's host has saved. */
+        default void hostStep(Value message) {}
+
         /** A row of a kernel's host, which is read only if it is asked for. */
         default void hostRow(byte[] key, Supplier<Value> value) {}
     }
@@ -184,6 +187,8 @@ public final class CutReader {
                         step.deadlineMillis == Act.Await.NEVER
                                 ? OptionalLong.empty()
                                 : OptionalLong.of(step.deadlineMillis));
+            } else if (Names.isHost(step.object) && !hasFailed && !HandOuts.owns(step)) {
+                listener.hostStep(step.message);
             }
         }
 
