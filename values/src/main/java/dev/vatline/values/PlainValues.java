@@ -1,13 +1,13 @@
 package dev.vatline.values;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads values without their types or their holder, to show them to an operator. */
@@ -56,7 +56,8 @@ public final class PlainValues {
     private static Stream<Value> packedIn(@Nullable Object plain, Map<Object, Long> names) {
         return switch (plain) {
             case Map<?, ?> fields
-            when fields.get("bytes") instanceof byte[] bytes && fields.get("references") instanceof List<?> references ->
+            when fields.get("bytes") instanceof byte[] bytes
+                    && fields.get("references") instanceof List<?> references ->
                 Stream.of(new Value(
                         bytes,
                         references.stream()

@@ -1,11 +1,5 @@
 package dev.vatline.cli.admin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.vatline.values.service.ServicePolicy;
-import java.util.function.ObjLongConsumer;
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +22,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.values.directory.Move;
+import dev.vatline.values.service.ServicePolicy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,6 +33,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
@@ -45,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ExportTest {
@@ -112,14 +112,17 @@ class ExportTest {
         @Override
         public void payOut(long amount) {
             cents.update("EUR", 0L, held -> held - amount);
-            var _ = directory().service("bank", Exchange.class, "lane " + amount % 3).exchange(amount, this);
+            var _ = directory()
+                    .service("bank", Exchange.class, "lane " + amount % 3)
+                    .exchange(amount, this);
         }
 
         @Override
         public void endow(long amount) {
             cents.update("EUR", 0L, held -> held - amount);
             Blueprint fund = Blueprint.of(Fund.class, amount);
-            var _ = directory().create("fund " + uniqueId(), Remote.class, amount % 2 == 0 ? fund : fund.beside(vatName()));
+            var _ = directory()
+                    .create("fund " + uniqueId(), Remote.class, amount % 2 == 0 ? fund : fund.beside(vatName()));
         }
     }
 
@@ -320,7 +323,8 @@ class ExportTest {
 
             assertThat(Long.parseLong(ask(file, SAVED)) + Long.parseLong(ask(file, MOVING)))
                     .isEqualTo(PURSES * 1_000_000L);
-            stages.addAll(List.of(ask(file, "SELECT coalesce(group_concat(DISTINCT stage), '') FROM calls").split(",")));
+            stages.addAll(List.of(ask(file, "SELECT coalesce(group_concat(DISTINCT stage), '') FROM calls")
+                    .split(",")));
         }
         assertThat(stages).contains("link", toService ? "service" : "promise");
     }

@@ -178,6 +178,9 @@ interface Calls {
 
         Promise<ProgramInfo> revert(String program, Optional<Integer> version);
 
+        /** The same for a caller who may not make trusted code run. */
+        Promise<ProgramInfo> revertToIsolated(String program, Optional<Integer> version);
+
         /** Sends it to a kernel, now and whenever it changes. */
         Promise<Void> subscribe(String program, int kernel);
     }

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
@@ -307,7 +308,10 @@ record Reception(
         require(Role.DEPLOY, "roll programs back");
         Refusals.checkName("program", program);
         String detail = version.map(number -> "to version " + number).orElse("");
-        var reverted = hosts.shardOf(program).revert(program, version);
+        Host shard = hosts.shardOf(program);
+        var reverted = may(Role.ADMINISTER) || hosts.topology().clusterVersion() < Versions.SECOND
+                ? shard.revert(program, version)
+                : shard.revertToIsolated(program, version);
         return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
     }
 
@@ -432,9 +436,13 @@ record Reception(
         }
     }
 
-    private void require(Role role, String what) {
+    private boolean may(Role role) {
         Grant grant = hosts.grant();
-        if (grant != null && !grant.may(role)) {
+        return grant == null || grant.may(role);
+    }
+
+    private void require(Role role, String what) {
+        if (!may(role)) {
             throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to " + role);
         }
     }

@@ -173,6 +173,12 @@ record Registry(
         return at.digest(version);
     }
 
+    boolean wouldRevertToTrusted(String name, Optional<Integer> version) {
+        Registration at = programs.get(name);
+        int target = at == null ? 0 : version.orElse(at.previous());
+        return at != null && at.has(target) && Jar.isTrusted(at.digest(target));
+    }
+
     /** The jars that {@link #revertNow} would compare if it ran now. */
     List<byte[]> jarsOfRollback(String name, Optional<Integer> version) {
         Registration at = programs.get(name);

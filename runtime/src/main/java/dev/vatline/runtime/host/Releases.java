@@ -1,6 +1,7 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Promise;
+import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
@@ -36,9 +37,34 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
 
     @Override
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
+        return whenComparable(program, version, steps -> steps.revertNow(program, version));
+    }
+
+    @Override
+    public Promise<ProgramInfo> revertToIsolated(String program, Optional<Integer> version) {
+        // Even loading a trusted jar runs its code.
+        requireIsolated(program, version);
+        return whenComparable(program, version, steps -> steps.revertToIsolatedNow(program, version));
+    }
+
+    /** A request that was ahead of it may have changed the versions. */
+    @Override
+    public Promise<ProgramInfo> revertToIsolatedNow(String program, Optional<Integer> version) {
+        requireIsolated(program, version);
+        return registry.revertNow(program, version);
+    }
+
+    private void requireIsolated(String program, Optional<Integer> version) {
+        if (registry.wouldRevertToTrusted(program, version)) {
+            throw new Refusals.NotAllowed(
+                    "this token may not roll back to a trusted version: that needs the right to " + Role.ADMINISTER);
+        }
+    }
+
+    private <T> T whenComparable(String program, Optional<Integer> version, Function<HostSteps, T> step) {
         List<byte[]> jars = registry.jarsOfRollback(program, version);
         jars.forEach(loading.cache()::checkAhead);
-        return loading.whenLoaded(program, jars, List.of(), steps -> steps.revertNow(program, version));
+        return loading.whenLoaded(program, jars, List.of(), step);
     }
 
     @Override

@@ -143,6 +143,8 @@ interface Steps {
 
     interface OfReleases {
         Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released);
+
+        Promise<ProgramInfo> revertToIsolatedNow(String program, Optional<Integer> version);
     }
 
     interface OfRegistry {
