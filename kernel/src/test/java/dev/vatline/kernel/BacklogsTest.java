@@ -1,5 +1,8 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.ArrayList;
+import java.util.List;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -225,6 +228,55 @@ class BacklogsTest {
         client.resolve(queue, script.vat("sink", 0));
         script.settle();
         assertThat(script.seen).hasSize(MANY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cancelled step leaves all its promises at once", withExceptions = AssertionError.class)
+    void aTurnCancelsManyJoins() {
+        long ann = script.vat("ann", 1);
+        Act.MakePromise queue = client.makePromise();
+        List<Long> joins = new ArrayList<>();
+        script.on("join", play -> {
+            long[] results = LongStream.range(0, 500)
+                    .map(_ -> play.call(play.argument(0), value("nothing")))
+                    .toArray();
+            joins.add(play.delivery.fresh(Names.Kind.RECORD));
+            play.act(new Act.Await(joins.getLast(), play.self(), value("all"), results, 500, Act.Await.NEVER));
+        });
+        script.on("cancel", play -> joins.forEach(id -> play.act(new Act.Cancel(id))));
+        IntStream.range(0, MANY / 500).forEach(_ -> client.ask(ann, "join", queue.promise()));
+        script.settle();
+        withinBudget(1);
+
+        assertThat(client.ask(ann, "cancel")).isInstanceOf(Outcome.Data.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a call takes in all its promises' answers at once", withExceptions = AssertionError.class)
+    void aCallHasWaitedWhileTheStreamInItGrew() {
+        long ann = script.vat("ann", 1);
+        long carol = script.vat("carol", 2);
+        script.on("start", play -> {
+            Act.MakePromise head = play.makePromise();
+            play.tell(play.argument(0), "stream", head.promise());
+            play.act(new Act.Save(play.self(), value("", head.resolver())));
+        });
+        script.on("grow", play -> {
+            Act.MakePromise next = play.makePromise();
+            long last = play.delivery.state().references()[0];
+            play.act(new Act.Resolve(last, new Outcome.Data(value("link", next.promise()))));
+            play.act(new Act.Save(play.self(), value("", next.resolver())));
+        });
+        client.tell(carol, "park");
+        script.settle();
+        client.ask(ann, "start", carol);
+        IntStream.range(0, MANY).forEach(_ -> client.ask(ann, "grow"));
+        script.settle();
+        withinBudget(2);
+
+        mend(2);
+
+        assertThat(script.seen).containsExactly("stream");
     }
 
     /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */
