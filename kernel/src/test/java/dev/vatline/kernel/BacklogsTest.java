@@ -1,8 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.ArrayList;
-import java.util.List;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -18,11 +15,14 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
 class BacklogsTest {

@@ -276,7 +276,8 @@ class UnboundedStorageTest {
     private void liftQuotaAndRetry() {
         ParkedTurn parked = onlyParkedTurn();
         limit("att*", 0);
-        assertThat(world.kernel(0).retry(parked.id())).isTrue();
+        var retry = new AdminRequest.Decide(0, AdminRequest.Decide.Action.RETRY, new long[] {parked.id()}, "", 1);
+        assertThat(world.await(world.operator("east").ask(retry))).isEqualTo(new AdminReply.Decided(1));
         world.settle();
     }
 
