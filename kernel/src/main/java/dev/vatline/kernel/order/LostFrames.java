@@ -24,13 +24,24 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
         for (Envelope envelope : links.discardSome(peer)) {
             if (envelope.frame() instanceof Frame.Verdict verdict) {
                 end(verdict);
-            } else if ((envelope.frame() instanceof Frame.Unseen unseen && unseen.look() != Frame.Look.NOT_YET)
-                    || (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE))) {
+            } else if (isLeftToOperator(envelope.frame())) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
             } else if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {
                 replies.fail(Reply.NONE, UnseenResults.perhapsSeen(failure));
             }
         }
+    }
+
+    /** Whether a frame stands for a call whose failure would have been listed, since no program waits for it. */
+    private static boolean isLeftToOperator(Frame frame) {
+        return switch (MoveFrame.inside(frame)) {
+            case Frame.Unseen unseen -> unseen.look() != Frame.Look.NOT_YET;
+            case Call call -> call.reply().equals(Reply.NONE);
+            case Frame.Watch watch ->
+                Replies.isOperator(watch.watcher().holder(), watch.watcher().ticket());
+            case MoveFrame.Queued queued -> isLeftToOperator(queued.frame());
+            default -> false;
+        };
     }
 
     /** Ends a frame whose target is nowhere. It is not a call, since {@link Relay} sends none that way. */

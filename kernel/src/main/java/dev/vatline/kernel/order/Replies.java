@@ -156,7 +156,7 @@ public record Replies(
 
     /** Takes an answer if it is to a watch that was made for the operator, and returns whether it was. */
     boolean takeForOperator(Frame.Resolved resolved) {
-        if (!Names.isSystemVat(resolved.holder()) || Names.isPromise(resolved.ticket())) {
+        if (!isOperator(resolved.holder(), resolved.ticket())) {
             return false;
         }
         transit.discard(resolved.answer().copies());
@@ -164,6 +164,11 @@ public record Replies(
             failures.get().add(failure);
         }
         return true;
+    }
+
+    /** Whether these are of the watcher that {@link #operator} makes. */
+    static boolean isOperator(long holder, long ticket) {
+        return Names.isSystemVat(holder) && !Names.isPromise(ticket);
     }
 
     /**

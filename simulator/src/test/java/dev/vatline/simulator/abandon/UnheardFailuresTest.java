@@ -36,6 +36,17 @@ class UnheardFailuresTest {
 
         void forget();
 
+        /** Calls the other bank once {@link #open} has run, and ignores the result. */
+        void ignoreLater(Bank other);
+
+        /** Has a step return the result of a call, and ignores the step's own. */
+        void returnInAStep(Bank other);
+
+        /** The same, with a call to a broker for the step. */
+        void returnThrough(Bank broker, Bank other);
+
+        Promise<Void> echo(Promise<Void> result);
+
         Bank whenOpen();
 
         Promise<Void> check();
@@ -50,6 +61,10 @@ class UnheardFailuresTest {
         Promise<Void> settle(boolean failsInACall);
 
         void heard();
+
+        void ignore(Bank other);
+
+        Promise<Void> finish(Promise<Void> result);
     }
 
     static final class Branch extends Durable<BankSteps> implements Bank, BankSteps {
@@ -65,6 +80,36 @@ class UnheardFailuresTest {
         @Override
         public void forget() {
             kept.clear();
+        }
+
+        @Override
+        public void returnInAStep(Bank other) {
+            var _ = later().finish(other.check());
+        }
+
+        @Override
+        public void returnThrough(Bank broker, Bank other) {
+            var _ = broker.echo(other.check());
+        }
+
+        @Override
+        public Promise<Void> echo(Promise<Void> result) {
+            return result;
+        }
+
+        @Override
+        public Promise<Void> finish(Promise<Void> result) {
+            return result;
+        }
+
+        @Override
+        public void ignoreLater(Bank other) {
+            after(whenOpen()).ignore(other);
+        }
+
+        @Override
+        public void ignore(Bank other) {
+            var _ = other.check();
         }
 
         @Override
@@ -179,6 +224,45 @@ class UnheardFailuresTest {
         world.settle();
 
         assertThat(failures()).containsExactly("the call bounced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiscardedCallIsListedIfOnlyTheOperatorWatchesIt(boolean isThroughABroker) {
+        Bank payee = bank("payee", 2);
+        Bank broker = bank("broker", 0);
+        world.settle();
+        world.isolate("south");
+        if (isThroughABroker) {
+            bank.returnThrough(broker, payee);
+        } else {
+            bank.returnInAStep(payee);
+        }
+        world.run(Duration.ofSeconds(1));
+
+        site.abandonTheSouth();
+        world.settle();
+
+        assertThat(world.kernel(0).failures())
+                .singleElement()
+                .matches(listed -> listed.failure().type().endsWith("Abandoned"));
+    }
+
+    @Test
+    void anIgnoredCallIsListedWhereItWasBeingRelayed() {
+        bank.ignoreLater(bank("payee", 1));
+        site.move("payee", 2);
+        site.restart(0);
+        world.isolate("south");
+        bank.open();
+        world.run(Duration.ofSeconds(5));
+
+        site.abandonTheSouth();
+        world.settle();
+
+        assertThat(world.kernel(1).failures())
+                .singleElement()
+                .matches(listed -> listed.failure().type().endsWith("Abandoned"));
     }
 
     private List<String> failures() {
