@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call, one answer or the rest of a worker's process harms no other call. */
 class WorkersTest {
@@ -40,6 +43,17 @@ class WorkersTest {
         @Override
         public Promise<Integer> put(byte[] document) {
             return Promise.of(document.length);
+        }
+    }
+
+    interface Guide extends Remote {
+        Archive archive();
+    }
+
+    static final class Usher extends Durable<Void> implements Guide {
+        @Override
+        public Archive archive() {
+            return directory().lookup(NAME, Archive.class);
         }
     }
 
@@ -155,6 +169,24 @@ class WorkersTest {
                 .flatMap(result -> result.failure().stream().toList())
                 .isEmpty();
         assertThat(runs).isEqualTo(40);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A client cannot tell a lane in a result from any other new object",
+            withExceptions = AssertionError.class)
+    void aRetryOnALaneThatAVatHandsOutIsNotSaidNotToHaveRun() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        serveArchive();
+        client.await(client.create("guide", Guide.class, Blueprint.of(Usher.class)));
+        SimulatedClient named = world.clientProcess("named", "east", options -> options.named("n"));
+        for (int run = 0; run < 2; run++) {
+            Archive archive = named.client().lookup("guide", Guide.class).archive();
+            Promise<byte[]> result = named.client().once("key", () -> archive.swap(new byte[0], 1));
+            world.runUntil(result::isSettled);
+            assertThat(result.failure().map(Failure::certainty).orElse(null)).isNotEqualTo(Failure.Certainty.NOT_RUN);
+            named.restart();
+        }
     }
 
     private void start(Caps caps, ServicePolicy policy) {
