@@ -19,3 +19,6 @@ The other nodes now save what the only keeper tells them of its own kernels, in 
 **Cost.** A kernel whose only replica restarts, or most of whose replicas restart together, waits until the map has a leader or an operator overrides it. `status` says so. With one replica, each node writes a small file every three seconds while the keeper's kernels are busy.
 
 **Tests.** `ForgottenPastTest.oldFoldersServeNothingWhileTheMapIsSilent` and the four after it. One in seven random runs with blackouts starts nodes on old folders while the map is down.
+
+With this and [the change to founding](remade-map-founded-a-kernel-again.md), 100,000 fresh runs of the log passed: `mvn -pl simulator -am test -Dtest='GateStormTest#noCommit*' -Dgate.seeds=91000000-91100000`, in ten parts.
+They have no map, so they show only that the log is unharmed. Whole clusters passed 342 fresh random runs, about two fifths of them with disturbed clocks.

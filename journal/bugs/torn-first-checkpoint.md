@@ -9,3 +9,5 @@ Found by: an independent test of storage, which read the code.
 **Fix.** An empty checkpoint is as good a place to go back to. As for any other, the log must lead on from there, or the replica is damaged.
 
 **Test.** `RocksCheckpointTest.aFirstWriteWhoseRecordIsTornIsTakenBack`.
+
+It damages the record itself. The script on real nodes has never reached the fault, since there the record lay within one sector.
