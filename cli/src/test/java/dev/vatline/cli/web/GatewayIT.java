@@ -45,8 +45,12 @@ class GatewayIT {
     }
 
     @Test
-    @ExpectedToFail(
-            "the gateway holds a call until its arguments are known, and later calls on its reference behind it")
+    @ExpectedToFail(value = "JavaScript is given 12.50 as a string", withExceptions = AssertionError.class)
+    void aDecimalInPlainDataComesBackAsANumber() throws Exception {
+        Scripts.run(cluster, "gateway/plain-decimal.test.js");
+    }
+
+    @Test
     void aCallWhoseArgumentWaitsForALaterCallIsAnswered() throws Exception {
         Scripts.run(cluster, "gateway/later-argument.test.js");
     }
