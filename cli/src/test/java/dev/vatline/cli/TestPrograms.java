@@ -1,5 +1,10 @@
 package dev.vatline.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.spi.ToolProvider;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.client.Client;
@@ -12,6 +17,22 @@ import java.util.Optional;
 /** Gives real nodes the vats that are written among the tests. */
 public final class TestPrograms {
     private TestPrograms() {}
+
+    /** Makes a jar of this name in a folder, from the source of Bank.java. */
+    public static Path compile(Path folder, String name, String bank) throws IOException {
+        Path classes = Files.createDirectory(folder.resolve(name));
+        Path source = Files.writeString(folder.resolve("Bank.java"), bank);
+        Path jar = folder.resolve(name + ".jar");
+        String classPath = System.getProperty("java.class.path");
+        run("javac", "-proc:none", "-nowarn", "-cp", classPath, "-d", classes.toString(), source.toString());
+        run("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+        return jar;
+    }
+
+    private static void run(String tool, String... arguments) {
+        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
 
     /** Deploys the class's package as a trusted program, unless that has been done. */
     public static Blueprint trusted(Client client, Class<? extends Durable<?>> type, Object... arguments) {

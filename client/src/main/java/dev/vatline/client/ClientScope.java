@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.function.LongSupplier;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
@@ -29,6 +30,9 @@ final class ClientScope implements Scope {
 
     final LateSends late = new LateSends();
 
+    /** Gives the date of the maps that it writes, if those are JSON. */
+    volatile LongSupplier jsonClock = () -> 0;
+
     private final Environment.Threads threads;
 
     @SuppressWarnings("ThreadLocalUsage") // A thread can be in a block of one client while it calls another.
@@ -41,6 +45,11 @@ final class ClientScope implements Scope {
         holdings = new Holdings(this, threads.collects(), random);
         exports = new ExportedObjects(holdings);
         host = holdings.make(Names.Kind.OBJECT);
+    }
+
+    @Override
+    public long dateOfMapsMillis() {
+        return jsonClock.getAsLong();
     }
 
     /** Runs a task whose requests count as another caller's. */

@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.function.LongSupplier;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
@@ -77,6 +78,12 @@ public final class Relay {
         } catch (IllegalArgumentException _) {
             return null;
         }
+    }
+
+    /** Has the maps that it sends dated by the cluster's time, so that a later version of a program can migrate them. */
+    public Relay datingBy(LongSupplier clusterMillis) {
+        session.scope.jsonClock = clusterMillis;
+        return this;
     }
 
     public Scope scope() {

@@ -189,6 +189,11 @@ public final class Node implements Acceptor {
         return control.incarnations().own();
     }
 
+    /** The cluster's time, as this node has it. */
+    public long nowMillis(Loop loop) {
+        return time.nowMillis(loop);
+    }
+
     /** The kernels, as its hosts see them. */
     public Topology topology() {
         return self;

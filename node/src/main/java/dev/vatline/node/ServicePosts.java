@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import java.util.function.LongSupplier;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
@@ -38,7 +39,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
      * @param token may serve every service. No other node knows it.
      * @param credentials the folder of the files that endpoints name
      */
-    public record Site(Supplier<Address> address, Dialer dialer, String token, Path credentials, int mostPacketBytes) {}
+    public record Site(Supplier<Address> address, Dialer dialer, String token, Path credentials, int mostPacketBytes, LongSupplier clusterMillis) {}
 
     private static final long FINISH_SECONDS = 5;
 
@@ -57,7 +58,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
                 dialer,
                 node.newOwnToken(new Grant("node " + config.name(), false, List.of(Grant.SERVE + "*"))),
                 config.tls().key().resolveSibling(""),
-                mostPacketBytes);
+mostPacketBytes, () -> node.nowMillis(firstLoop));
     }
 
     @Override

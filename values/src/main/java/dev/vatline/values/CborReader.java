@@ -1,5 +1,7 @@
 package dev.vatline.values;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -94,11 +96,7 @@ final class CborReader {
     /** The text of one of the fields that have just started, or null if there is none. The reader does not move. */
     @Nullable
     String findText(LabelSet field) {
-        CborReader ahead = new CborReader(bytes);
-        ahead.offset = offset;
-        ahead.remaining = remaining;
-        ahead.depth = 1;
-        ahead.outer = new int[1];
+        CborReader ahead = ahead();
         while (!ahead.takes(field, 0)) {
             if (ahead.next() != ItemKind.TEXT || ahead.next() == ItemKind.END) {
                 return null;
@@ -106,6 +104,25 @@ final class CborReader {
             ahead.skip();
         }
         return ahead.next() == ItemKind.TEXT ? ahead.text() : null;
+    }
+
+    /** The names of the fields that have just started. The reader does not move. */
+    Set<String> fieldNames() {
+        Set<String> names = new HashSet<>();
+        for (CborReader ahead = ahead(); ahead.next() == ItemKind.TEXT; ahead.skip()) {
+            names.add(ahead.text());
+            ahead.next();
+        }
+        return names;
+    }
+
+    private CborReader ahead() {
+        CborReader ahead = new CborReader(bytes);
+        ahead.offset = offset;
+        ahead.remaining = remaining;
+        ahead.depth = 1;
+        ahead.outer = new int[1];
+        return ahead;
     }
 
     /**
@@ -157,6 +174,23 @@ final class CborReader {
         places.offset = value.offset;
         places.next();
         return places;
+    }
+
+    /** A reader at the list of {@link Dates}, if one is between the shared places and their mark. */
+    @Nullable
+    CborReader atDates() {
+        CborReader places = atSharedPlaces();
+        if (places == null) {
+            return null;
+        }
+        places.skip();
+        if (places.offset == bytes.length || bytes[places.offset] == (byte) Cbor.SHARING_MARK) {
+            return null;
+        }
+        CborReader dates = new CborReader(bytes);
+        dates.offset = places.offset;
+        dates.next();
+        return dates;
     }
 
     boolean fitsLong() {

@@ -61,6 +61,7 @@ final class Copies {
     @SuppressWarnings({"rawtypes", "unchecked"})
     private static Object map(Map<?, ?> map) {
         Map<@Nullable Object, @Nullable Object> copy = switch (map) {
+            case PlainRecord plain -> plain.emptied();
             case EnumMap constants -> constants.clone();
             case SortedMap sorted -> new TreeMap<>(sorted.comparator());
             default -> new LinkedHashMap<>();

@@ -23,6 +23,12 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
 
     @Override
     public Object read(ValueReader in) {
+        PlainRecord plain = isPlainData() && in.isFields() ? PlainRecord.at(in) : null;
+        if (plain != null) {
+            var _ = fill(plain, in);
+            plain.noteComponents();
+            return plain;
+        }
         int tag = in.cbor().tag();
         Map<@Nullable Object, @Nullable Object> map = empty(tag);
         if (!in.mayBeOfALaterVersion() || ItemsShape.wasSorted(tag) || map instanceof LinkedHashMap) {
@@ -32,6 +38,12 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
         saved.forEach((each, held) -> add(map, each, held));
         ItemsShape.requireSameOrder(new ArrayList<>(saved.keySet()), map.keySet(), this);
         return map;
+    }
+
+    private boolean isPlainData() {
+        return value == Scalar.ANY
+                && (key == Scalar.STRING || key == Scalar.ANY)
+                && type.isAssignableFrom(LinkedHashMap.class);
     }
 
     private Map<@Nullable Object, @Nullable Object> fill(Map<@Nullable Object, @Nullable Object> map, ValueReader in) {

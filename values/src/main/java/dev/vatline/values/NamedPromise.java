@@ -69,6 +69,23 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         return handle;
     }
 
+    /** Itself, or its value if that needs a migration, which a caller who has no types could not run. */
+    Outcome asResult(Scope scope) {
+        Outcome itself = new Outcome.Reference(scope.mention(handle));
+        if (!(value instanceof Scalar)
+                && scope.knowsValueOf(handle)
+                && Shapes.anyPart(value, part -> part instanceof RecordShape record && record.record().form() > 1)
+                && outcome() instanceof Outcome.Data(Value saved)) {
+            try {
+                Value migrated = Values.encode(Values.decode(saved, value, scope, UnknownComponents.REFUSE), scope);
+                return migrated.equals(saved) ? itself : new Outcome.Data(migrated);
+            } catch (ValueException _) {
+                // This version cannot read it, but its caller may.
+            }
+        }
+        return itself;
+    }
+
     /** Says that another promise has been forwarded to this one. */
     void passTypeTo(LearnedType other) {
         other.declaredAs(shape());

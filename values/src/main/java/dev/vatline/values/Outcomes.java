@@ -24,6 +24,7 @@ public final class Outcomes {
             case Ready.Fulfilled<?> promise -> of(promise.value(), scope);
             case Ready.Rejected<?> promise ->
                 new Outcome.Reference(scope.mention(scope.broken(threw(promise.error(), scope.origin()))));
+            case NamedPromise<?> promise -> promise.asResult(scope);
             case Remote remote -> new Outcome.Reference(scope.mention(References.exported(remote, scope)));
             default -> new Outcome.Data(Values.encode(result, scope));
         };

@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.math.BigDecimal;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +20,20 @@ public final class Parts {
     private Parts() {}
 
     /** Whether they hold the same data. The order of a set or a map does not count, nor the class of a collection. */
-    @SuppressWarnings("ReferenceEquality")
     public static boolean areSame(@Nullable Object one, @Nullable Object other) {
+        return areSame(one, other, true);
+    }
+
+    /** As {@link #areSame}, but 10.5 is the same as 10.50, as it is in JavaScript. */
+    static boolean areSameAtAnyScale(@Nullable Object one, @Nullable Object other) {
+        return areSame(one, other, false);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean areSame(@Nullable Object one, @Nullable Object other, boolean scaleCounts) {
+        if (!scaleCounts && one instanceof BigDecimal number && other instanceof BigDecimal rescaled) {
+            return number.compareTo(rescaled) == 0;
+        }
         if (one == other || one == null || other == null) {
             return one == other;
         }
@@ -31,7 +44,7 @@ public final class Parts {
         List<?> others = inOrderOf(one, other);
         boolean isSame = others != null && parts.size() == others.size();
         for (int i = 0; isSame && others != null && i < parts.size(); i++) {
-            isSame = areSame(parts.get(i), others.get(i));
+            isSame = areSame(parts.get(i), others.get(i), scaleCounts);
         }
         return isSame;
     }

@@ -12,8 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record, read by its components' names. One that was spelt out as a map, as JSON is, must have exactly these, apart
- * from optional ones. One that a class wrote may be from another version, so missing components are empty or zero.
+ * A record, read by its components' names. One that was spelt out as a map, as JSON is, must have exactly those that the
+ * record had at its date, apart from optional ones.
+ * One that a class wrote may be from another version, so missing components are empty or zero.
  */
 public final class RecordShape implements Shape {
     private final Class<?> type;
@@ -152,8 +153,31 @@ public final class RecordShape implements Shape {
                 && !lookalikes().isEmpty()) {
             throw ValueException.wrongType(describe() + " may have been saved by the record that its migration takes,"
                     + " which has the same form: add a @Migration from form " + form + " too");
-        } else if (form == record.form() || in.cbor().isCounted()) {
-            return readFields(in);
+        } else if (!in.cbor().isCounted()) {
+            return readForm(in, form);
+        }
+        EarlierForm meant = meantForm(in);
+        return meant == null ? readFields(in, true) : readForm(in, meant.form());
+    }
+
+    /** The earlier form that a map was spelt out for. Null if it can only be meant for the present one. */
+    private @Nullable EarlierForm meantForm(ValueReader in) {
+        for (EarlierForm earlier : in.earlierForms(type)) {
+            if (in.dateMillis() == Dates.NONE) {
+                if (earlier.form() != record.form() && earlier.fits(in.cbor().fieldNames())) {
+                    throw ValueException.wrongType("this map may be form " + earlier.form() + " of " + describe()
+                            + ", and nothing says whether it is: pass on the record itself, and no copy of its fields");
+                }
+            } else if (in.dateMillis() < earlier.untilMillis()) {
+                return earlier.fits(in.cbor().fieldNames()) ? earlier : null;
+            }
+        }
+        return null;
+    }
+
+    private Object readForm(ValueReader in, int form) {
+        if (form == record.form()) {
+            return readFields(in, false);
         } else if (form > record.form()) {
             throw Migrator.laterForm(type, form);
         }
@@ -161,7 +185,7 @@ public final class RecordShape implements Shape {
         UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
         // What was saved in this record's place may have been a record that has since gained migrations of its own.
         Object old = migration.earlier() instanceof RecordShape fields && (form > 1 || fields.type == type)
-                ? fields.readFields(in)
+                ? fields.readFields(in, false)
                 : in.value(migration.earlier());
         in.onUnknown(outer);
         Object migrated = migration.run(null, old);
@@ -176,11 +200,12 @@ public final class RecordShape implements Shape {
         return ValueException.wrongType(type.getSimpleName() + " has no component " + Values.quote(name) + known);
     }
 
-    private Object readFields(ValueReader in) {
+    /** @param isSpeltOut whether they are a map that is meant for this very version */
+    private Object readFields(ValueReader in, boolean isSpeltOut) {
         if (in.token() != ItemKind.FIELDS) {
             throw in.mismatch("the fields of " + describe());
         }
-        boolean isSpeltOut = in.cbor().isCounted();
+        boolean isMap = in.cbor().isCounted();
         List<Shape> shapes = components();
         @Nullable Object[] values = new Object[shapes.size()];
         boolean[] present = new boolean[values.length];
@@ -214,15 +239,14 @@ public final class RecordShape implements Shape {
                 values[i] = in.absent(shapes.get(i));
             }
         }
-        // A class that wrote it has run its constructor, so only another class's or version's could change it.
-        boolean mustStay = !record.isPlain() && (in.isSaved() || !isSpeltOut);
+        boolean mustStay = !record.isPlain();
         Snapshot before = mustStay ? Snapshot.of(values) : Snapshot.NOTHING;
         Object made = record.make(values);
         if (mustStay && before.isOutdated()) {
             throw wouldChange("collections", in);
         }
         if (mustStay) {
-            requireUnchanged(made, values, present, in);
+            requireUnchanged(made, values, present, isMap, in);
         }
         if (unknown != null) {
             in.foundUnknown(made, unknown);
@@ -231,12 +255,12 @@ public final class RecordShape implements Shape {
     }
 
     /** A later version's constructor may round or cut what an earlier one wrote. It can still fill in what has no value. */
-    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present, ValueReader in) {
+    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present, boolean isMap, ValueReader in) {
         @Nullable Object[] kept = record.components(made);
         for (int i = 0; i < values.length; i++) {
             if (present[i]
                     && values[i] != null
-                    && !Parts.areSame(values[i], kept[i])
+                    && !(isMap ? Parts.areSameAtAnyScale(values[i], kept[i]) : Parts.areSame(values[i], kept[i]))
                     && !Optional.empty().equals(values[i])) {
                 throw wouldChange(record.names().get(i), in);
             }

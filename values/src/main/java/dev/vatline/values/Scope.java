@@ -60,6 +60,21 @@ public interface Scope {
         return false;
     }
 
+    /** The cluster's time, if the maps that the holder writes are JSON that has just come. */
+    default long dateOfMapsMillis() {
+        return Dates.NONE;
+    }
+
+    /** What other versions of the holder's program had in a record's place, the oldest first. */
+    default List<EarlierForm> earlierForms(Class<?> record) {
+        return List.of();
+    }
+
+    /** Whether the holder is a vat that knows a promise to have settled to data. Asking is no look at a failure. */
+    default boolean knowsValueOf(NameHandle promise) {
+        return false;
+    }
+
     /** Whether the running version was checked against what earlier ones saved. */
     default boolean areUpgradesChecked() {
         return true;

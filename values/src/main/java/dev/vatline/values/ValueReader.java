@@ -23,6 +23,7 @@ public final class ValueReader {
     private @Nullable String fieldName;
     private boolean isSaved;
     private @Nullable SharedValues shared;
+    private @Nullable Dates dates;
     private UnknownComponents unknown = UnknownComponents.SKIP;
 
     private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
@@ -97,6 +98,16 @@ public final class ValueReader {
     /** The {@linkplain dev.vatline.api.Migration form} of the current item. */
     public int form() {
         return Math.max(1, in.tag() - Cbor.FORM_TAG);
+    }
+
+    /** When the map that has just started was spelt out, or {@link Dates#NONE}. */
+    long dateMillis() {
+        dates = dates == null ? Dates.of(in) : dates;
+        return dates.at(in.start());
+    }
+
+    List<EarlierForm> earlierForms(Class<?> record) {
+        return scope == null ? List.of() : scope.earlierForms(record);
     }
 
     /** Reads the current item. */

@@ -51,6 +51,9 @@ public final class ValueWriter {
     private boolean isSent;
     private boolean isCall;
     private @Nullable Repeats repeats;
+    private boolean hasSharedPlaces;
+    private @Nullable Dates dates;
+    private long ownDateMillis;
     private @Nullable Shape declared;
 
     private ValueWriter(Scope scope, CborWriter out, @Nullable CborWriter[] spare) {
@@ -76,6 +79,15 @@ public final class ValueWriter {
 
     /** The writer must not be used after this. */
     public Value finish() {
+        if (dates != null) {
+            if (!hasSharedPlaces) {
+                out.head(Cbor.LIST, 0);
+            }
+            dates.write(out);
+        }
+        if (hasSharedPlaces || dates != null) {
+            out.single(Cbor.SHARING_MARK);
+        }
         Value value = new Value(out.finish(), references == null ? Value.EMPTY.references() : references.finish());
         spare[0] = out;
         if (value.sizeBytes() > Limits.VALUE_BYTES) {
@@ -143,7 +155,7 @@ public final class ValueWriter {
         if (repeats != null && !repeats.pairs().isEmpty()) {
             itemCount = 0;
             value(repeats.pairs());
-            out.single(Cbor.SHARING_MARK);
+            hasSharedPlaces = true;
         }
     }
 
@@ -173,6 +185,9 @@ public final class ValueWriter {
 
     public void field(Unknown field) {
         out.text(field.name());
+        if (dates != null) {
+ dates.note(out.size(), Dates.NONE);
+ }
         CborReader in = new CborReader(field.value().bytes());
         in.next();
         in.copy(
@@ -264,7 +279,12 @@ public final class ValueWriter {
             out.bytes(Cbor.BYTES, data);
         } else if (value instanceof Collection<?> items) {
             items(items);
+        } else if (value instanceof PlainRecord plain && plain.isInItsForm()) {
+            startFields(plain.form());
+            plain.forEach((name, component) -> field(String.valueOf(name), component));
+            endFields();
         } else if (value instanceof Map<?, ?> map) {
+            noteDate(map);
             entries(map);
         } else {
             array(value);
@@ -275,6 +295,15 @@ public final class ValueWriter {
         }
         if (isSent && value instanceof Record record) {
             SentRecords.requireStable(record);
+        }
+    }
+
+    private void noteDate(Map<?, ?> map) {
+        ownDateMillis = ownDateMillis == Dates.NONE ? scope.dateOfMapsMillis() : ownDateMillis;
+        long dateMillis = map instanceof PlainRecord plain ? plain.dateMillis() : ownDateMillis;
+        if (dates != null || dateMillis != Dates.NONE) {
+            dates = dates == null ? new Dates() : dates;
+            dates.note(out.size(), dateMillis);
         }
     }
 

@@ -44,6 +44,7 @@ public final class CallCommand extends Connected {
 
     @Override
     void run(Client client) {
+        long dateMillis = dateOfJson(client, words);
         // One request, so that a mistake in a later argument sends nothing.
         List<Promise<?>> ends = client.together(() -> {
             List<Promise<?>> results = new ArrayList<>();
@@ -54,7 +55,7 @@ public final class CallCommand extends Connected {
                     throw new IllegalArgumentException("a method's name is missing beside 'then'");
                 }
                 results.add(References.call(
-                        target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client.frontDesk())));
+                        target, rest.getFirst(), JsonValues.dated(JsonValues.parse(rest.subList(1, end), client.frontDesk()), dateMillis)));
                 if (end == rest.size()) {
                     return List.of(results.getFirst(), results.getLast());
                 }

@@ -1,5 +1,6 @@
 package dev.vatline.cli.programs;
 
+import java.util.List;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.cli.ClusterOptions;
@@ -89,5 +90,17 @@ abstract class Connected implements Callable<Integer> {
 
     final void print(Object result, String forPeople) {
         System.out.println(json ? Json.line(result) : forPeople);
+    }
+
+    /** The cluster's time, if some word is a JSON object. Zero is no date. */
+    final long dateOfJson(Client client, List<String> words) {
+        try {
+            return words.stream().anyMatch(word -> word.contains("{")) ? await(client, client.frontDesk().nowMillis()) : 0;
+        } catch (Failure failure) {
+            if (failure.type().equals("UnknownMethod")) {
+                return 0;
+            }
+            throw failure;
+        }
     }
 }

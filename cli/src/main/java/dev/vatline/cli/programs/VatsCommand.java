@@ -67,7 +67,7 @@ public final class VatsCommand extends VatSizesCommand {
         void run(Client client) {
             Blueprint blueprint = Blueprint.of(
                             className,
-                            JsonValues.parse(arguments, client.frontDesk()).toArray())
+                            JsonValues.dated(JsonValues.parse(arguments, client.frontDesk()), dateOfJson(client, arguments)).toArray())
                     .fromProgram(program);
             if (place.region != null) {
                 blueprint = blueprint.inRegion(place.region);

@@ -1,12 +1,10 @@
 package dev.vatline.cli.cluster;
 
+import dev.vatline.cli.TestPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -72,16 +70,6 @@ class ParkingIT extends OnThreeNodes {
     }
 
     private String jar(String name, int divisor) throws IOException {
-        Path classes = Files.createDirectory(folder.resolve(name));
-        Path source = Files.writeString(folder.resolve("Bank.java"), SOURCE.replace("DIVISOR", "" + divisor));
-        String classPath = System.getProperty("java.class.path");
-        run("javac", "-proc:none", "-nowarn", "-cp", classPath, "-d", classes.toString(), source.toString());
-        run("jar", "cf", folder.resolve(name + ".jar").toString(), "-C", classes.toString(), ".");
-        return name + ".jar";
-    }
-
-    private static void run(String tool, String... arguments) {
-        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
-                .isZero();
+        return TestPrograms.compile(folder, name, SOURCE.replace("DIVISOR", "" + divisor)).getFileName().toString();
     }
 }

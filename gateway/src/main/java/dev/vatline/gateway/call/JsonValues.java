@@ -1,5 +1,6 @@
 package dev.vatline.gateway.call;
 
+import dev.vatline.values.PlainRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Promise;
@@ -83,6 +84,20 @@ public final class JsonValues {
     /** A word that is not JSON is a string. */
     public static List<@Nullable Object> parse(List<String> words, FrontDesk desk) {
         return link(words.stream().map(JsonValues::parse).toList(), desk);
+    }
+
+    /** The same arguments, with objects that say when they were written, in the cluster's time. */
+    public static List<@Nullable Object> dated(List<?> arguments, long dateMillis) {
+        return eachItem(arguments, argument -> withDate(argument, dateMillis));
+    }
+
+    private static @Nullable Object withDate(@Nullable Object json, long dateMillis) {
+        if (json instanceof Map<?, ?> fields) {
+            PlainRecord dated = PlainRecord.speltOutAt(dateMillis);
+            fields.forEach((name, field) -> dated.put(name, withDate(field, dateMillis)));
+            return dated;
+        }
+        return json instanceof List<?> items ? dated(items, dateMillis) : json;
     }
 
     /** Replaces each <code>{"$vat": NAME}</code> and <code>{"$reference": NAME}</code> with a reference. */
@@ -263,7 +278,7 @@ public final class JsonValues {
     }
 
     public static Map<Object, @Nullable Object> eachField(Map<?, ?> fields, UnaryOperator<@Nullable Object> change) {
-        Map<Object, @Nullable Object> changed = LinkedHashMap.newLinkedHashMap(fields.size());
+        Map<Object, @Nullable Object> changed = fields instanceof PlainRecord plain ? plain.emptied() : LinkedHashMap.newLinkedHashMap(fields.size());
         fields.forEach((name, field) -> changed.put(name, change.apply(field)));
         return changed;
     }

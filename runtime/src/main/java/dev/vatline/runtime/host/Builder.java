@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
@@ -39,7 +40,7 @@ record Builder(
             List<String> reach,
             List<byte[]> sent,
             Optional<Set<String>> doubtful,
-            Optional<Set<String>> judged) {
+            Optional<Set<String>> judged, Optional<RecordHistory> records) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {
@@ -49,7 +50,7 @@ record Builder(
         if (!jars.containsKey(current)) {
             throw new Refusals.NoSuchProgram(program);
         }
-        installed.put(program, new Installation(current, staged, reach, doubtful, judged));
+        installed.put(program, new Installation(current, staged, reach, doubtful, judged, records));
         hosts.programs().forget(program);
         hosts.scope().add(new Act.RetryParked(program), 0);
         if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {

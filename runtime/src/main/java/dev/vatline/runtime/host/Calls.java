@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -92,7 +93,7 @@ interface Calls {
                 List<String> reach,
                 List<byte[]> jars,
                 Optional<Set<String>> doubtful,
-                Optional<Set<String>> judged);
+                Optional<Set<String>> judged, Optional<RecordHistory> records);
     }
 
     interface OfAdopting {

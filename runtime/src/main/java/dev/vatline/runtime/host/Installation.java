@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Migration;
 import java.util.List;
 import java.util.Optional;
@@ -13,13 +14,14 @@ import java.util.Set;
  * @param doubtful the names of record components that some version has and the running one may lack. It is absent if the
  *     running version knows all that any could have saved, and empty if the first release made the last change.
  * @param judged those of its jars whose libraries were found to keep no state, or vouched for. Earlier releases judged none.
+ * @param records absent until one has changed at cluster version 5
  */
 public record Installation(
         String current,
         Optional<String> staged,
         List<String> reach,
         Optional<Set<String>> doubtful,
-        Optional<Set<String>> judged) {
+        Optional<Set<String>> judged, Optional<RecordHistory> records) {
     /** As the first release saved it, with the versions that had run before. */
     record WithHistory(String current, Optional<String> staged, List<String> earlier, List<String> reach) {}
 
@@ -31,7 +33,7 @@ public record Installation(
                 old.staged,
                 old.reach,
                 hasChanged ? Optional.of(Set.of()) : Optional.empty(),
-                Optional.empty());
+Optional.empty(), Optional.empty());
     }
 
     boolean isJudged(String digest) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -258,7 +259,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         return new TurnRunner(
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
-                        .doubting(installation.doubtful()),
+                        .recalling(installation.records().orElse(RecordHistory.NONE)::of).doubting(installation.doubtful()),
                 jar.codeOf(programOf(delivery)));
     }
 

@@ -219,6 +219,11 @@ record Reception(
     }
 
     @Override
+    public Promise<Long> nowMillis() {
+        return Promise.of(hosts.now().toEpochMilli());
+    }
+
+    @Override
     public Promise<List<Ticket>> newTickets(int count) {
         return tickets.issue(holder(), count);
     }

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.base.Versions;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -38,6 +41,7 @@ record Registry(
         Table<String, Schema> histories,
         Table<String, Set<String>> inheritedDoubts,
         Table<String, Set<String>> judgedJars,
+ Table<String, RecordHistory> recordHistories,
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
@@ -229,10 +233,29 @@ record Registry(
             return hosts.after(pushToAll(name, at, false))
                     .unstaged(name, failure.get().getMessage());
         }
+        noteSwitch(name, at);
         int previous = at.staged() == at.current() ? at.previous() : at.current();
         programs.put(name, at.withVersions(at.staged(), previous, 0, true));
         List<Promise<Void>> switches = pushToAll(name, at, false);
         return hosts.after(switches).switched(name, switches);
+    }
+
+    /** Notes how the records change, so that JSON which came before now is read as what it was written for. */
+    private void noteSwitch(String name, Registration at) {
+        if (at.staged() == at.current() || hosts.topology().clusterVersion() < Versions.SECOND) {
+            return;
+        }
+        try {
+            RecordHistory before = recordHistories.getOrDefault(name, RecordHistory.NONE);
+            RecordHistory.Records from = past.records(at.digest(at.current()));
+            RecordHistory.Records to = past.records(at.digest(at.staged()));
+            RecordHistory after = before.after(from, to, hosts.now().toEpochMilli());
+            if (!after.equals(before)) {
+                recordHistories.put(name, after);
+            }
+        } catch (ProgramRefused _) {
+            // This release refuses what an earlier one ran, and an upgrade is the way out.
+        }
     }
 
     @Override
@@ -311,6 +334,9 @@ record Registry(
                 .doubtful()
                 .ifPresent(names ->
                         inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
+        if (!recordHistories.containsKey(name)) {
+            installation.records().ifPresent(records -> recordHistories.put(name, records));
+        }
         installation.judged().ifPresent(judged -> noteJudged(name, judged));
         List<Integer> kernels = at.withKernel(kernel).kernels();
         programs.put(
@@ -374,9 +400,10 @@ record Registry(
         Optional<Set<String>> judged = Optional.of(Stream.concat(Stream.of(current), staged.stream())
                 .filter(digest -> isJudged(name, digest))
                 .collect(Collectors.toCollection(TreeSet::new)));
+        Optional<RecordHistory> records = Optional.ofNullable(recordHistories.get(name));
         Host host = hosts.at(kernel);
         if (!withJars) {
-            return host.install(name, current, staged, at.reach(), List.of(), doubtful, judged);
+            return host.install(name, current, staged, at.reach(), List.of(), doubtful, judged, records);
         }
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel keeps the history for this shard's heir.
@@ -387,9 +414,9 @@ record Registry(
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         sent.add(host.install(
-                name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged));
+                name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged, records));
         staged.ifPresent(digest ->
-                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged)));
+                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged, records)));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
@@ -70,6 +71,10 @@ record SchemaHistory(
         } catch (ProgramRefused _) {
             return Conduct.UNKNOWN;
         }
+    }
+
+    RecordHistory.Records records(String digest) {
+        return new RecordHistory.Records(jar(digest), loaded(digest));
     }
 
     LoadedProgram loaded(String digest) {

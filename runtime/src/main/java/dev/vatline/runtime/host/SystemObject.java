@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
@@ -50,6 +51,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<String, Boolean> services = table();
     private Table<String, Set<Integer>> droppedVersions = table();
     private Table<String, AuditRetention.Share> auditShares = table();
+    private Table<String, RecordHistory> recordHistories = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -83,7 +85,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
         var versions = new StoredVersions(programs, droppedVersions, installed, past, hosts);
         var registry = new Registry(
-                programs, schemas, histories, inheritedDoubts, judgedJars, jars, cache, past, versions, hosts);
+                programs, schemas, histories, inheritedDoubts, judgedJars, recordHistories, jars, cache, past, versions, hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, shard, keyed, hosts),
                 shard,

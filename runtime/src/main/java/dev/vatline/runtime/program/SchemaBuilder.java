@@ -41,6 +41,7 @@ final class SchemaBuilder {
     private final CodeReach code;
     private final Collection<ObjectType> types;
     private final Map<RecordShape, List<String>> records = new LinkedHashMap<>();
+    private final Map<String, RecordShape> recordsByPath = new HashMap<>();
     private final NavigableMap<String, Part> parts = new TreeMap<>();
 
     /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
@@ -66,6 +67,11 @@ final class SchemaBuilder {
     /** The paths at which each record is. */
     Map<RecordShape, List<String>> records() {
         return records;
+    }
+
+    /** The record that is declared at each path. */
+    Map<String, RecordShape> recordsByPath() {
+        return recordsByPath;
     }
 
     void addClass(ObjectType type) {
@@ -262,6 +268,7 @@ final class SchemaBuilder {
     }
 
     private void addForms(String path, RecordShape record) {
+        recordsByPath.put(path, record);
         for (Shape writer : record.lineage()) {
             if (writer instanceof RecordShape each) {
                 records.computeIfAbsent(each, _ -> new ArrayList<>()).add(path);

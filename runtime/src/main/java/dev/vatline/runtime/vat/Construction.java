@@ -50,13 +50,19 @@ final class Construction {
         if (fitting.isEmpty()) {
             throw ValueException.wrongType(problems.toString());
         } else if (fitting.size() > 1) {
-            fitting.removeIf(call -> !Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope)
-                    .equals(message));
+            fitting.removeIf(call -> !isExact(call, message, scope));
         }
         if (fitting.size() != 1) {
             throw ValueException.wrongType("the arguments fit several constructors of " + type.getSimpleName()
                     + ": make all but one of those private");
         }
         return fitting.getFirst();
+    }
+
+    /** Whether its arguments would be written as they were sent. Only the dates of JSON may follow. */
+    private static boolean isExact(RemoteType.Call call, Value message, Scope scope) {
+        byte[] again = Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope).bytes();
+        int difference = Arrays.mismatch(again, message.bytes());
+        return difference < 0 || difference == again.length;
     }
 }

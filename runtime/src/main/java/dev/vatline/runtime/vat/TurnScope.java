@@ -1,5 +1,7 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.EarlierForm;
+import java.util.function.Function;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
@@ -58,6 +60,7 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
+    private Function<Class<?>, List<EarlierForm>> earlierForms = _ -> List.of();
     private @Nullable UnsealedTimers timers;
     private @Nullable AdoptedClasses adopter;
 
@@ -81,6 +84,22 @@ public final class TurnScope implements Scope {
             kept.trace();
         }
         return this;
+    }
+
+    /** Says what other versions had in the place of each record. */
+    public TurnScope recalling(Function<Class<?>, List<EarlierForm>> forms) {
+        earlierForms = forms;
+        return this;
+    }
+
+    @Override
+    public List<EarlierForm> earlierForms(Class<?> record) {
+        return earlierForms.apply(record);
+    }
+
+    @Override
+    public boolean knowsValueOf(NameHandle promise) {
+        return Names.isPromise(promise.name()) && delivery().settled(promise.name()) instanceof Outcome.Data;
     }
 
     /** Says, unless null, that the vat once ran from the nodes' class path. */

@@ -98,7 +98,7 @@ class RegistryTest {
     void anHeirTakesAProgramThatOnlyAnEarlierReleaseCouldLoad() {
         byte[] jar = Jars.compile("class App extends Durable<Void> { static int calls; }");
         Installation installed =
-                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
 
         assertThat(bench.ask(HOST, "inheritProgram", "app", 1, installed, jar).toString())
                 .contains("cannot be loaded");
@@ -114,7 +114,7 @@ class RegistryTest {
         String source = "class App extends Durable<Void> { %s }";
         byte[] jar = Jars.compile(source.formatted(""));
         Installation installed =
-                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
         bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
         String next = source.formatted("Table<String, Long> rows = table();");
 
@@ -233,7 +233,7 @@ class RegistryTest {
                 Optional.empty(),
                 List.of(),
                 Optional.of(history.componentNames()),
-                Optional.empty());
+ Optional.empty(), Optional.empty());
         bench.ask(HOST, "inheritProgram", "app", 1, rolledBack, running);
         bench.ask(HOST, "inheritHistory", "app", history);
 
@@ -257,7 +257,7 @@ class RegistryTest {
         for (String source : versions) {
             byte[] jar = Jars.compile(source);
             Installation installed =
-                    new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty());
+                    new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
             bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
         }
         bench.ask(HOST, "inheritHistory", "app", new Schema(Schema.empty().parts(), Signatures.NONE, false));

@@ -110,10 +110,11 @@ class ResultsAcrossVersionsTest {
     }
 
     @Test
-    void aConstructorMayStillRoundWhatJsonSpeltOut() {
+    void aConstructorMayRescaleWhatJsonSpeltOutButNotRoundIt() {
         program = LoadedProgram.load(Jars.compile(SOURCE.formatted("amount = amount.setScale(2, RoundingMode.DOWN);")));
 
-        assertThat(resume(save("price"), Map.of("amount", new BigDecimal("1.005")))
+        assertParkedAlone(resume(save("price"), Map.of("amount", new BigDecimal("1.005"))), "WouldLoseData");
+        assertThat(resume(save("price"), Map.of("amount", new BigDecimal("1.5")))
                         .outcome())
                 .isEqualTo(Outcome.Data.NOTHING);
     }

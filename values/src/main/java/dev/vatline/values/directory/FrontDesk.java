@@ -106,6 +106,9 @@ public interface FrontDesk extends Remote {
     /** A reference that {@link #keepShown} has kept for the caller's holder, by its name with its mark. */
     Remote shown(String name);
 
+    /** The cluster's time, by which a command dates its JSON. Release 0.4.0 lacks this. */
+    Promise<Long> nowMillis();
+
     /** Tickets of the caller's own kernel, for the caller's holder. They last as long as a key, but from one to ten minutes. */
     Promise<List<Ticket>> newTickets(int count);
 

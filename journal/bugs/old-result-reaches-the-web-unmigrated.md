@@ -1,0 +1,11 @@
+# A promise that settled before an upgrade reached the web unmigrated
+
+Found by: an independent test of the clients and the web port.
+
+**How it showed.** Java read a quote as 500 cents. JavaScript was shown 5, and `bank.cents(bank.quote())` gave the vat 5 cents.
+
+**Cause.** The gateway has no classes, so it showed the old form, and passed it on as a map.
+
+**Fix.** The gateway passes a result on in its own form. A vat that returns a settled promise returns the migrated value, if that differs. [Some old records are still shown as they are](../untyped-records.md#what-it-does-not-end).
+
+**Tests.** `UntypedRecordsTest.aSettledPromiseIsReturned*`. Its `aSettledPromiseInsideAResult*` is expected to fail.

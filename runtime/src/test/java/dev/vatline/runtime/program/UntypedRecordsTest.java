@@ -1,0 +1,147 @@
+package dev.vatline.runtime.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Promise;
+import dev.vatline.base.Names;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.PlainRecord;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A record that travels or rests without its type is still migrated. */
+class UntypedRecordsTest {
+    private static final String SOURCE = """
+            interface I extends Remote {
+              Promise<String> show(List<Money> all); void keep(Object item); Promise<Object> kept(); Promise<Object> copy();
+              Promise<Money> pass(Promise<Money> quote); Promise<List<Promise<Money>>> wrap(Promise<Money> quote);
+            }
+            class A extends Durable<Void> implements I {
+              Object item; Table<Long, Object> rows = table();
+              public Promise<String> show(List<Money> all) { return Promise.of("" + all); }
+              public void keep(Object given) { item = given; }
+              public Promise<Object> kept() {
+                if (item != null) rows.put(1L, item);
+                item = null;
+                return Promise.of(rows.get(1L));
+              }
+              public Promise<Object> copy() { return Promise.of(new HashMap<>((Map<?, ?>) item)); }
+              public Promise<Money> pass(Promise<Money> quote) { return quote; }
+              public Promise<List<Promise<Money>>> wrap(Promise<Money> quote) { return Promise.of(List.of(quote)); }
+            }""";
+    private static final String EUROS = SOURCE + "record Money(long amount) {}";
+    private static final String WITH_FEE = SOURCE + "record Money(long amount, long fee) {}";
+    private static final String CENTS = SOURCE + """
+            record Money(long amount) {
+              record Euros(long amount) {}
+              @Migration(from = 1) static Money of(Euros old) { return new Money(old.amount() * 100); }
+            }""";
+
+    record Money(long amount) {}
+
+    private byte[] jar = Jars.compile(EUROS);
+    private LoadedProgram program = LoadedProgram.load(jar);
+    private RecordHistory history = RecordHistory.NONE;
+    private final Bench bench = new Bench(
+            delivery -> new TurnRunner(new TurnScope(delivery).recalling(history::of), program.codeOf("app")).run(_ -> null));
+    private final long object = bench.create("app.A");
+
+    @Test
+    void jsonIsReadInTheFormOfItsDate() {
+        switchAt(100, CENTS);
+
+        assertThat(show(json(99, 5), json(100, 500), json(1, 6)))
+                .isEqualTo("[Money[amount=500], Money[amount=500], Money[amount=600]]");
+    }
+
+    @Test
+    void jsonMayLackOnlyTheComponentsThatCameAfterIt() {
+        switchAt(100, WITH_FEE);
+
+        assertThat(show(json(99, 5))).isEqualTo("[Money[amount=5, fee=0]]");
+        assertThatThrownBy(() -> show(json(100, 5))).hasMessageContaining("lacks the component \"fee\"");
+        assertThatThrownBy(() -> show(PlainRecord.speltOutAt(99))).hasMessageContaining("lacks the component \"amount\"");
+    }
+
+    @Test
+    void aRecordIsFollowedThroughRenamesAndSeveralChanges() {
+        switchAt(100, WITH_FEE.replace("Money", "Sum"));
+        switchAt(200, CENTS.replace("Money", "Cents").replace("Euros(long amount", "Euros(long amount, long fee"));
+
+        assertThat(show(json(99, 5), json(200, 7))).isEqualTo("[Cents[amount=500], Cents[amount=7]]");
+    }
+
+    @Test
+    void jsonForAVersionThatWasRolledBackIsRefused() {
+        switchAt(100, CENTS);
+        switchAt(200, EUROS);
+
+        assertThat(show(json(99, 5), json(200, 6))).isEqualTo("[Money[amount=5], Money[amount=6]]");
+        assertThatThrownBy(() -> show(json(150, 500))).hasMessageContaining("only a later version can read");
+    }
+
+    @Test
+    void plainDataKeepsItsFormOrItsDateInAFieldAndInARow() {
+        bench.ask(object, "keep", List.of(new Money(5), json(99, 6), json(100, 700)));
+        bench.ask(object, "kept");
+        switchAt(100, CENTS);
+
+        assertThat(bench.ask(object, "show", bench.ask(object, "kept")))
+                .isEqualTo("[Money[amount=500], Money[amount=600], Money[amount=700]]");
+    }
+
+    @Test
+    void aMapThatMayBeInEitherFormIsRefused() {
+        bench.ask(object, "keep", new Money(5));
+        assertThat(show(bench.ask(object, "copy"))).isEqualTo("[Money[amount=5]]");
+        switchAt(100, CENTS);
+
+        assertThatThrownBy(() -> show(bench.ask(object, "copy"))).hasMessageContaining("may be form 1 of Money");
+    }
+
+    @Test
+    void aSettledPromiseIsReturnedInThePresentForm() {
+        switchAt(100, CENTS);
+
+        assertThat(bench.ask(object, "pass", oldQuote())).isEqualTo(Map.of("amount", 500L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing that has the record's class reads it", withExceptions = AssertionError.class)
+    void aSettledPromiseInsideAResultIsShownInThePresentForm() {
+        switchAt(100, CENTS);
+
+        Object inside = ((List<?>) bench.ask(object, "wrap", oldQuote())).getFirst();
+        assertThat(inside instanceof Promise<?> promise ? promise.get() : inside).isEqualTo(Map.of("amount", 500L));
+    }
+
+    private Object oldQuote() {
+        long promise = bench.fresh(Names.Kind.PROMISE);
+        bench.settle(promise, Outcomes.of(new Money(5), bench.scope()));
+        return bench.reference(promise);
+    }
+
+    private Object show(Object... all) {
+        return bench.ask(object, "show", List.of(all));
+    }
+
+    private static PlainRecord json(long dateMillis, long amount) {
+        PlainRecord fields = PlainRecord.speltOutAt(dateMillis);
+        fields.put("amount", amount);
+        return fields;
+    }
+
+    private void switchAt(long nowMillis, String source) {
+        var before = new RecordHistory.Records(jar, program);
+        jar = Jars.compile(source);
+        program = LoadedProgram.load(jar);
+        history = history.after(before, new RecordHistory.Records(jar, program), nowMillis);
+    }
+}
