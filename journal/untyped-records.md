@@ -24,10 +24,10 @@ These were weighed by argument. Only the last was built.
 | **Dates after the end of the value** | Chosen. Older readers stop before them. They cost 13 bytes in a value that has JSON objects. |
 
 The date is the cluster's time. A command asks a host for it, since a laptop's clock that is a minute slow would have new JSON migrated twice.
+Nodes agree on it only within a second, so a change of records waits that long before its switch and after it.
 
 ## What it does not end
 
 - Only something with the record's class can migrate it. A vat that returns a settled `Promise<T>` now does. But a promise inside a result, a promise whose outcome the vat has not been told, and a record
   that is kept as an `Object` are shown to the web in the form that wrote them. Showing `"@form"` would change what present callers get.
-- Nodes agree on the time only within a second. JSON that comes that close to a switch may be dated on the wrong side of it. That matters only if both forms have the same components.
 - The history starts at cluster version 5, since 0.4.0's hosts refuse another argument to `install`.

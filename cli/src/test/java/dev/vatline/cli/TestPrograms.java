@@ -1,18 +1,19 @@
 package dev.vatline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.spi.ToolProvider;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.ProgramJars;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.spi.ToolProvider;
 
 /** Gives real nodes the vats that are written among the tests. */
 public final class TestPrograms {

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import java.util.function.LongSupplier;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
@@ -12,6 +11,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import java.util.function.LongSupplier;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
@@ -20,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import java.util.function.LongSupplier;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,13 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
      * @param token may serve every service. No other node knows it.
      * @param credentials the folder of the files that endpoints name
      */
-    public record Site(Supplier<Address> address, Dialer dialer, String token, Path credentials, int mostPacketBytes, LongSupplier clusterMillis) {}
+    public record Site(
+            Supplier<Address> address,
+            Dialer dialer,
+            String token,
+            Path credentials,
+            int mostPacketBytes,
+            LongSupplier clusterMillis) {}
 
     private static final long FINISH_SECONDS = 5;
 
@@ -58,7 +64,8 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
                 dialer,
                 node.newOwnToken(new Grant("node " + config.name(), false, List.of(Grant.SERVE + "*"))),
                 config.tls().key().resolveSibling(""),
-mostPacketBytes, () -> node.nowMillis(firstLoop));
+                mostPacketBytes,
+                () -> node.nowMillis(firstLoop));
     }
 
     @Override

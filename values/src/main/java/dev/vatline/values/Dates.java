@@ -18,7 +18,9 @@ final class Dates {
         CborReader in = value.atDates();
         while (in != null && in.next() != ItemKind.END) {
             int offset = (int) in.longValue();
-            if (in.token() != ItemKind.WHOLE || in.next() != ItemKind.WHOLE || dates.fromOffset.size() > Cbor.MAX_ITEMS) {
+            if (in.token() != ItemKind.WHOLE
+                    || in.next() != ItemKind.WHOLE
+                    || dates.fromOffset.size() > Cbor.MAX_ITEMS) {
                 throw Cbor.malformed("a value's dates are not pairs of numbers");
             }
             dates.fromOffset.put(offset, in.longValue());

@@ -74,7 +74,10 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         Outcome itself = new Outcome.Reference(scope.mention(handle));
         if (!(value instanceof Scalar)
                 && scope.knowsValueOf(handle)
-                && Shapes.anyPart(value, part -> part instanceof RecordShape record && record.record().form() > 1)
+                && Shapes.anyPart(
+                        value,
+                        part -> part instanceof RecordShape record
+                                && record.record().form() > 1)
                 && outcome() instanceof Outcome.Data(Value saved)) {
             try {
                 Value migrated = Values.encode(Values.decode(saved, value, scope, UnknownComponents.REFUSE), scope);

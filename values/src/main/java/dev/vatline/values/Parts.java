@@ -1,7 +1,7 @@
 package dev.vatline.values;
 
-import java.math.BigDecimal;
 import java.lang.reflect.Array;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

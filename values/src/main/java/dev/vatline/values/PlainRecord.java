@@ -2,7 +2,6 @@ package dev.vatline.values;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

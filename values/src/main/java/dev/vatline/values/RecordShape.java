@@ -255,7 +255,8 @@ public final class RecordShape implements Shape {
     }
 
     /** A later version's constructor may round or cut what an earlier one wrote. It can still fill in what has no value. */
-    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present, boolean isMap, ValueReader in) {
+    private void requireUnchanged(
+            Object made, @Nullable Object[] values, boolean[] present, boolean isMap, ValueReader in) {
         @Nullable Object[] kept = record.components(made);
         for (int i = 0; i < values.length; i++) {
             if (present[i]

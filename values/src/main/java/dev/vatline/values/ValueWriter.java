@@ -186,8 +186,8 @@ public final class ValueWriter {
     public void field(Unknown field) {
         out.text(field.name());
         if (dates != null) {
- dates.note(out.size(), Dates.NONE);
- }
+            dates.note(out.size(), Dates.NONE);
+        }
         CborReader in = new CborReader(field.value().bytes());
         in.next();
         in.copy(

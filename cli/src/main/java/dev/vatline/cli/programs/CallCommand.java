@@ -55,7 +55,9 @@ public final class CallCommand extends Connected {
                     throw new IllegalArgumentException("a method's name is missing beside 'then'");
                 }
                 results.add(References.call(
-                        target, rest.getFirst(), JsonValues.dated(JsonValues.parse(rest.subList(1, end), client.frontDesk()), dateMillis)));
+                        target,
+                        rest.getFirst(),
+                        JsonValues.dated(JsonValues.parse(rest.subList(1, end), client.frontDesk()), dateMillis)));
                 if (end == rest.size()) {
                     return List.of(results.getFirst(), results.getLast());
                 }

@@ -1,6 +1,5 @@
 package dev.vatline.cli.programs;
 
-import java.util.List;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.cli.ClusterOptions;
@@ -9,6 +8,7 @@ import dev.vatline.client.Client;
 import dev.vatline.node.charter.Labels;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -95,7 +95,9 @@ abstract class Connected implements Callable<Integer> {
     /** The cluster's time, if some word is a JSON object. Zero is no date. */
     final long dateOfJson(Client client, List<String> words) {
         try {
-            return words.stream().anyMatch(word -> word.contains("{")) ? await(client, client.frontDesk().nowMillis()) : 0;
+            return words.stream().anyMatch(word -> word.contains("{"))
+                    ? await(client, client.frontDesk().nowMillis())
+                    : 0;
         } catch (Failure failure) {
             if (failure.type().equals("UnknownMethod")) {
                 return 0;

@@ -67,7 +67,10 @@ public final class VatsCommand extends VatSizesCommand {
         void run(Client client) {
             Blueprint blueprint = Blueprint.of(
                             className,
-                            JsonValues.dated(JsonValues.parse(arguments, client.frontDesk()), dateOfJson(client, arguments)).toArray())
+                            JsonValues.dated(
+                                            JsonValues.parse(arguments, client.frontDesk()),
+                                            dateOfJson(client, arguments))
+                                    .toArray())
                     .fromProgram(program);
             if (place.region != null) {
                 blueprint = blueprint.inRegion(place.region);

@@ -1,8 +1,8 @@
 package dev.vatline.cli.cluster;
 
-import dev.vatline.cli.TestPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.cli.TestPrograms;
 import java.io.IOException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -70,6 +70,8 @@ class ParkingIT extends OnThreeNodes {
     }
 
     private String jar(String name, int divisor) throws IOException {
-        return TestPrograms.compile(folder, name, SOURCE.replace("DIVISOR", "" + divisor)).getFileName().toString();
+        return TestPrograms.compile(folder, name, SOURCE.replace("DIVISOR", "" + divisor))
+                .getFileName()
+                .toString();
     }
 }

@@ -33,7 +33,10 @@ class WebUpgradeIT {
         Path first = TestPrograms.compile(folder, "euros", SOURCE.formatted("", 100));
         Path next = TestPrograms.compile(folder, "cents", SOURCE.formatted(MIGRATION, 1));
         try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(1).replicas(1))) {
-            Scripts.run(cluster, "gateway/upgrade.test.js", Map.of("FIRST_JAR", first.toString(), "NEXT_JAR", next.toString()));
+            Scripts.run(
+                    cluster,
+                    "gateway/upgrade.test.js",
+                    Map.of("FIRST_JAR", first.toString(), "NEXT_JAR", next.toString()));
         }
     }
 }

@@ -1,12 +1,12 @@
 package dev.vatline.gateway.call;
 
-import dev.vatline.values.PlainRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.PlainRecord;
 import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
@@ -278,7 +278,8 @@ public final class JsonValues {
     }
 
     public static Map<Object, @Nullable Object> eachField(Map<?, ?> fields, UnaryOperator<@Nullable Object> change) {
-        Map<Object, @Nullable Object> changed = fields instanceof PlainRecord plain ? plain.emptied() : LinkedHashMap.newLinkedHashMap(fields.size());
+        Map<Object, @Nullable Object> changed =
+                fields instanceof PlainRecord plain ? plain.emptied() : LinkedHashMap.newLinkedHashMap(fields.size());
         fields.forEach((name, field) -> changed.put(name, change.apply(field)));
         return changed;
     }

@@ -196,7 +196,7 @@ final class Dispatcher {
         for (Step step : List.copyOf(waiting)) {
             if (attempt(step, blocked)) {
                 waiting.remove(step);
- hasMoved = true;
+                hasMoved = true;
                 count(-step.arguments.bytes());
                 List<Runnable> tasks = barriers.remove(step);
                 if (tasks != null) {
@@ -204,7 +204,7 @@ final class Dispatcher {
                 }
             } else {
                 lastKept = step;
- step.heldSeconds = hasMoved ? 0 : step.heldSeconds;
+                step.heldSeconds = hasMoved ? 0 : step.heldSeconds;
                 blocked.addAll(step.holders);
                 NameHandle target = References.handleOf(step.target);
                 if (target != null) {

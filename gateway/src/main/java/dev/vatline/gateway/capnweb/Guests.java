@@ -1,7 +1,5 @@
 package dev.vatline.gateway.capnweb;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
@@ -15,9 +13,11 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +150,7 @@ final class Guests {
         private final long id;
         private final Queue<Call> calls = new ArrayDeque<>(1);
         private boolean isCollected;
- private int heldSeconds;
+        private int heldSeconds;
 
         Guest(long id) {
             this.id = id;
@@ -241,7 +241,7 @@ final class Guests {
 
         /** The call stays first until then, so that a long queue needs no deep stack and a new call does not pass. */
         private void done() {
- heldSeconds = 0;
+            heldSeconds = 0;
             if (calls.size() == 1) {
                 calls.remove();
                 next();

@@ -84,7 +84,8 @@ public final class PostWorkers implements ServicePosts.Workers {
         http = http == null ? HttpPoster.newClient(SystemDefaultDnsResolver.INSTANCE) : http;
         var options = ClientOptions.of(List.of(node.address().get()), null, node.token())
                 .onKernel(key.kernel);
-        Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes()).datingBy(node.clusterMillis());
+        Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes())
+                .datingBy(node.clusterMillis());
         Worker worker = relay.serve(
                 key.service,
                 new HttpPoster(http, replies, node.credentials(), relay.scope(), "service " + key.service),

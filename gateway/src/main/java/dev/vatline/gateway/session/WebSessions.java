@@ -136,7 +136,8 @@ public final class WebSessions {
                         led.isEmpty()
                                 ? null
                                 : led.get(random.nextInt(led.size())).kernel());
-        return () -> new Relay(options, request.loop(), site.dialer(), random, site.mostPacketBytes()).datingBy(() -> site.node().nowMillis(request.loop()));
+        return () -> new Relay(options, request.loop(), site.dialer(), random, site.mostPacketBytes())
+                .datingBy(() -> site.node().nowMillis(request.loop()));
     }
 
     /** The caller must {@linkplain Shared#leave(Request, HttpReply) leave} it. */

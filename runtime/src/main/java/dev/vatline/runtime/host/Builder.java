@@ -1,11 +1,11 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
@@ -40,7 +40,8 @@ record Builder(
             List<String> reach,
             List<byte[]> sent,
             Optional<Set<String>> doubtful,
-            Optional<Set<String>> judged, Optional<RecordHistory> records) {
+            Optional<Set<String>> judged,
+            Optional<RecordHistory> records) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {

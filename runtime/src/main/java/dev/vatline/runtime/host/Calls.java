@@ -1,9 +1,9 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
@@ -93,7 +93,8 @@ interface Calls {
                 List<String> reach,
                 List<byte[]> jars,
                 Optional<Set<String>> doubtful,
-                Optional<Set<String>> judged, Optional<RecordHistory> records);
+                Optional<Set<String>> judged,
+                Optional<RecordHistory> records);
     }
 
     interface OfAdopting {

@@ -1,7 +1,7 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Migration;
+import dev.vatline.runtime.program.RecordHistory;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +21,8 @@ public record Installation(
         Optional<String> staged,
         List<String> reach,
         Optional<Set<String>> doubtful,
-        Optional<Set<String>> judged, Optional<RecordHistory> records) {
+        Optional<Set<String>> judged,
+        Optional<RecordHistory> records) {
     /** As the first release saved it, with the versions that had run before. */
     record WithHistory(String current, Optional<String> staged, List<String> earlier, List<String> reach) {}
 
@@ -33,7 +34,8 @@ public record Installation(
                 old.staged,
                 old.reach,
                 hasChanged ? Optional.of(Set.of()) : Optional.empty(),
-Optional.empty(), Optional.empty());
+                Optional.empty(),
+                Optional.empty());
     }
 
     boolean isJudged(String digest) {

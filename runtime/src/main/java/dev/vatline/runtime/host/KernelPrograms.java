@@ -1,6 +1,5 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -12,6 +11,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
@@ -259,7 +259,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         return new TurnRunner(
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
-                        .recalling(installation.records().orElse(RecordHistory.NONE)::of).doubting(installation.doubtful()),
+                        .recalling(installation.records().orElse(RecordHistory.NONE)::of)
+                        .doubting(installation.doubtful()),
                 jar.codeOf(programOf(delivery)));
     }
 

@@ -1,11 +1,9 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.ProgramRefused;
-import dev.vatline.base.Versions;
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.program.Conduct;
 import dev.vatline.runtime.program.ConductCheck;
@@ -13,6 +11,8 @@ import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.program.Vouches;
@@ -21,6 +21,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.ProgramInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +42,7 @@ record Registry(
         Table<String, Schema> histories,
         Table<String, Set<String>> inheritedDoubts,
         Table<String, Set<String>> judgedJars,
- Table<String, RecordHistory> recordHistories,
+        Table<String, RecordHistory> recordHistories,
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
@@ -79,6 +80,12 @@ record Registry(
             return new Registration(digests, current, previous, staged, changing, all, reach);
         }
     }
+
+    /**
+     * How far two nodes' times may differ. A change of records waits so long before its switch and after it, so that no JSON
+     * from before the change or after it is dated on the wrong side.
+     */
+    private static final Duration CLOCKS_APART = Duration.ofSeconds(1);
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
 
@@ -233,28 +240,47 @@ record Registry(
             return hosts.after(pushToAll(name, at, false))
                     .unstaged(name, failure.get().getMessage());
         }
-        noteSwitch(name, at);
-        int previous = at.staged() == at.current() ? at.previous() : at.current();
-        programs.put(name, at.withVersions(at.staged(), previous, 0, true));
-        List<Promise<Void>> switches = pushToAll(name, at, false);
+        RecordHistory next = historyAfterSwitch(name, at, Long.MAX_VALUE);
+        if (next.changesAt(Long.MAX_VALUE)) {
+            return hosts.after(CLOCKS_APART).switchRecords(name);
+        }
+        List<Promise<Void>> switches = switchAll(name, at, next);
         return hosts.after(switches).switched(name, switches);
     }
 
-    /** Notes how the records change, so that JSON which came before now is read as what it was written for. */
-    private void noteSwitch(String name, Registration at) {
+    @Override
+    public Promise<ProgramInfo> switchRecords(String name) {
+        Registration at = versions.registration(name);
+        List<Promise<Void>> switches =
+                switchAll(name, at, historyAfterSwitch(name, at, hosts.now().toEpochMilli()));
+        return hosts.after(switches).recordsSwitched(name, switches);
+    }
+
+    @Override
+    public Promise<ProgramInfo> recordsSwitched(String name, List<Promise<Void>> pushes) {
+        return hosts.after(CLOCKS_APART).switched(name, pushes);
+    }
+
+    private List<Promise<Void>> switchAll(String name, Registration at, RecordHistory records) {
+        if (!records.equals(recordHistories.getOrDefault(name, RecordHistory.NONE))) {
+            recordHistories.put(name, records);
+        }
+        int previous = at.staged() == at.current() ? at.previous() : at.current();
+        programs.put(name, at.withVersions(at.staged(), previous, 0, true));
+        return pushToAll(name, at, false);
+    }
+
+    private RecordHistory historyAfterSwitch(String name, Registration at, long timeMillis) {
+        RecordHistory before = recordHistories.getOrDefault(name, RecordHistory.NONE);
         if (at.staged() == at.current() || hosts.topology().clusterVersion() < Versions.SECOND) {
-            return;
+            return before;
         }
         try {
-            RecordHistory before = recordHistories.getOrDefault(name, RecordHistory.NONE);
-            RecordHistory.Records from = past.records(at.digest(at.current()));
-            RecordHistory.Records to = past.records(at.digest(at.staged()));
-            RecordHistory after = before.after(from, to, hosts.now().toEpochMilli());
-            if (!after.equals(before)) {
-                recordHistories.put(name, after);
-            }
+            return before.after(
+                    past.records(at.digest(at.current())), past.records(at.digest(at.staged())), timeMillis);
         } catch (ProgramRefused _) {
             // This release refuses what an earlier one ran, and an upgrade is the way out.
+            return before;
         }
     }
 
@@ -415,8 +441,8 @@ record Registry(
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         sent.add(host.install(
                 name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged, records));
-        staged.ifPresent(digest ->
-                sent.add(host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged, records)));
+        staged.ifPresent(digest -> sent.add(
+                host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged, records)));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
     }
 

@@ -141,7 +141,15 @@ record Relisting(
             return Promise.of(notes);
         }
         Promise<Void> aligned = hosts.at(kernel)
-                .install(name, theirs.current(), theirs.staged(), reach, List.of(), theirs.doubtful(), theirs.judged(), theirs.records());
+                .install(
+                        name,
+                        theirs.current(),
+                        theirs.staged(),
+                        reach,
+                        List.of(),
+                        theirs.doubtful(),
+                        theirs.judged(),
+                        theirs.records());
         String note =
                 "a change to the reach of %s was under way, and it now reaches %s: repeat it".formatted(name, reach);
         return join(List.of(

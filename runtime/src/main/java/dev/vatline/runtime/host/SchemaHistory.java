@@ -1,12 +1,12 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
 import dev.vatline.runtime.program.Conduct;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import java.util.List;

@@ -166,6 +166,11 @@ interface Steps {
 
         Promise<ProgramInfo> unstaged(String program, String cause);
 
+        /** This and the next are saved only from cluster version 5. */
+        Promise<ProgramInfo> switchRecords(String program);
+
+        Promise<ProgramInfo> recordsSwitched(String program, List<Promise<Void>> pushes);
+
         Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
     }
 

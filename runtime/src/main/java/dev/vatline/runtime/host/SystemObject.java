@@ -1,12 +1,12 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.TurnRunner;
@@ -85,7 +85,17 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
         var past = new SchemaHistory(programs, schemas, jars, loading, hosts);
         var versions = new StoredVersions(programs, droppedVersions, installed, past, hosts);
         var registry = new Registry(
-                programs, schemas, histories, inheritedDoubts, judgedJars, recordHistories, jars, cache, past, versions, hosts);
+                programs,
+                schemas,
+                histories,
+                inheritedDoubts,
+                judgedJars,
+                recordHistories,
+                jars,
+                cache,
+                past,
+                versions,
+                hosts);
         return List.of(
                 new Reception(installed, changesSent, audit, references, unused, shard, keyed, hosts),
                 shard,

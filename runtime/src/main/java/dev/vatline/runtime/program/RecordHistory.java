@@ -22,6 +22,10 @@ public record RecordHistory(Map<String, List<EarlierForm>> byClass) {
         return byClass.getOrDefault(record.getName(), List.of());
     }
 
+    public boolean changesAt(long timeMillis) {
+        return byClass.values().stream().anyMatch(forms -> forms.getLast().untilMillis() == timeMillis);
+    }
+
     /** The records of one version. */
     public static final class Records {
         private final SchemaBuilder found;
@@ -30,27 +34,34 @@ public record RecordHistory(Map<String, List<EarlierForm>> byClass) {
         public Records(byte[] jar, LoadedProgram program) {
             found = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
             program.durableTypes().forEach(found::addClass);
-            found.records().keySet().forEach(record -> byClass.putIfAbsent(record.type().getName(), record));
+            found.records()
+                    .keySet()
+                    .forEach(record -> byClass.putIfAbsent(record.type().getName(), record));
         }
 
         /** The one with another version's record's name, or else in one of its places, since names are not saved. */
         private Optional<RecordShape> counterpartOf(RecordShape record, List<String> paths) {
             return Optional.ofNullable(byClass.get(record.type().getName()))
-                    .or(() -> paths.stream().map(found.recordsByPath()::get).filter(Objects::nonNull).findFirst());
+                    .or(() -> paths.stream()
+                            .map(found.recordsByPath()::get)
+                            .filter(Objects::nonNull)
+                            .findFirst());
         }
     }
 
     /** This, after a switch of versions. */
     public RecordHistory after(Records from, Records to, long nowMillis) {
         Map<String, List<EarlierForm>> next = new TreeMap<>();
-        to.found.records().forEach((record, paths) -> from.counterpartOf(record, paths).ifPresent(before -> {
-            List<EarlierForm> forms = new ArrayList<>(of(before.type()));
-            EarlierForm last = EarlierForm.of(before, nowMillis);
-            if (!last.equals(EarlierForm.of(record, nowMillis))) {
-                forms.add(last);
-            }
-            next.putIfAbsent(record.type().getName(), forms);
-        }));
+        to.found
+                .records()
+                .forEach((record, paths) -> from.counterpartOf(record, paths).ifPresent(before -> {
+                    List<EarlierForm> forms = new ArrayList<>(of(before.type()));
+                    EarlierForm last = EarlierForm.of(before, nowMillis);
+                    if (!last.equals(EarlierForm.of(record, nowMillis))) {
+                        forms.add(last);
+                    }
+                    next.putIfAbsent(record.type().getName(), forms);
+                }));
         next.values().removeIf(List::isEmpty);
         return new RecordHistory(next);
     }

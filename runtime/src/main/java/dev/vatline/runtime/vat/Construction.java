@@ -61,7 +61,8 @@ final class Construction {
 
     /** Whether its arguments would be written as they were sent. Only the dates of JSON may follow. */
     private static boolean isExact(RemoteType.Call call, Value message, Scope scope) {
-        byte[] again = Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope).bytes();
+        byte[] again = Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope)
+                .bytes();
         int difference = Arrays.mismatch(again, message.bytes());
         return difference < 0 || difference == again.length;
     }

@@ -1,7 +1,5 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.values.EarlierForm;
-import java.util.function.Function;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
@@ -9,6 +7,7 @@ import dev.vatline.api.Timer;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.values.EarlierForm;
 import dev.vatline.values.KeptComponents;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -18,6 +18,7 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -72,6 +73,23 @@ class RegistryTest {
     }
 
     @Test
+    void aChangeOfRecordsWaitsOutTheClocksOnBothSidesOfItsSwitch() {
+        String source = "record Money(%s) {} class App extends Durable<Void> { Money last; }";
+        release(source.formatted("long cents"), FrontDesk.Intent.DEPLOY);
+        Turn turn = release(source.formatted("long cents, long fee"), FrontDesk.Intent.UPGRADE);
+
+        List<String> delayed = new ArrayList<>();
+        while (!Bench.acts(turn, Act.Await.class).isEmpty()) {
+            Act.Await step = Bench.acts(turn, Act.Await.class).getFirst();
+            if (Math.abs(step.deadlineMillis() - Bench.NOW_MILLIS - 1000) <= 1) {
+                delayed.add(PlainValues.label(step.message().bytes()));
+            }
+            turn = bench.resume(step);
+        }
+        assertThat(delayed).containsExactly("switchRecords", "switched");
+    }
+
+    @Test
     void eachJarOfAChangeTravelsInAMessageOfItsOwn() {
         release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
         release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE);
@@ -97,8 +115,8 @@ class RegistryTest {
     @Test
     void anHeirTakesAProgramThatOnlyAnEarlierReleaseCouldLoad() {
         byte[] jar = Jars.compile("class App extends Durable<Void> { static int calls; }");
-        Installation installed =
-                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+        Installation installed = new Installation(
+                Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
 
         assertThat(bench.ask(HOST, "inheritProgram", "app", 1, installed, jar).toString())
                 .contains("cannot be loaded");
@@ -113,8 +131,8 @@ class RegistryTest {
     void anHeirThatIsGivenNoHistoryOfAReleasesProgramNeedsTheDeployersWordOnce() {
         String source = "class App extends Durable<Void> { %s }";
         byte[] jar = Jars.compile(source.formatted(""));
-        Installation installed =
-                new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+        Installation installed = new Installation(
+                Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
         bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
         String next = source.formatted("Table<String, Long> rows = table();");
 
@@ -233,7 +251,8 @@ class RegistryTest {
                 Optional.empty(),
                 List.of(),
                 Optional.of(history.componentNames()),
- Optional.empty(), Optional.empty());
+                Optional.empty(),
+                Optional.empty());
         bench.ask(HOST, "inheritProgram", "app", 1, rolledBack, running);
         bench.ask(HOST, "inheritHistory", "app", history);
 
@@ -256,8 +275,8 @@ class RegistryTest {
     private void storeAsAReleaseDid(String... versions) {
         for (String source : versions) {
             byte[] jar = Jars.compile(source);
-            Installation installed =
-                    new Installation(Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+            Installation installed = new Installation(
+                    Jar.digest(jar), Optional.empty(), List.of(), Optional.empty(), Optional.empty(), Optional.empty());
             bench.ask(HOST, "inheritProgram", "app", 1, installed, jar);
         }
         bench.ask(HOST, "inheritHistory", "app", new Schema(Schema.empty().parts(), Signatures.NONE, false));
@@ -320,8 +339,10 @@ class RegistryTest {
 
     /** Runs both rounds of a change that no kernel has to hear of. */
     private void finish(Turn changing) {
-        Turn staged = bench.resume(Bench.acts(changing, Act.Await.class).getFirst());
-        bench.resume(Bench.acts(staged, Act.Await.class).getFirst());
+        Turn turn = changing;
+        do {
+            turn = bench.resume(Bench.acts(turn, Act.Await.class).getFirst());
+        } while (!Bench.acts(turn, Act.Await.class).isEmpty());
     }
 
     /** Sends a jar and lets its loading end. Returns the turn that then releases it. */

@@ -49,8 +49,8 @@ class UntypedRecordsTest {
     private byte[] jar = Jars.compile(EUROS);
     private LoadedProgram program = LoadedProgram.load(jar);
     private RecordHistory history = RecordHistory.NONE;
-    private final Bench bench = new Bench(
-            delivery -> new TurnRunner(new TurnScope(delivery).recalling(history::of), program.codeOf("app")).run(_ -> null));
+    private final Bench bench = new Bench(delivery ->
+            new TurnRunner(new TurnScope(delivery).recalling(history::of), program.codeOf("app")).run(_ -> null));
     private final long object = bench.create("app.A");
 
     @Test
@@ -67,7 +67,8 @@ class UntypedRecordsTest {
 
         assertThat(show(json(99, 5))).isEqualTo("[Money[amount=5, fee=0]]");
         assertThatThrownBy(() -> show(json(100, 5))).hasMessageContaining("lacks the component \"fee\"");
-        assertThatThrownBy(() -> show(PlainRecord.speltOutAt(99))).hasMessageContaining("lacks the component \"amount\"");
+        assertThatThrownBy(() -> show(PlainRecord.speltOutAt(99)))
+                .hasMessageContaining("lacks the component \"amount\"");
     }
 
     @Test
@@ -119,7 +120,8 @@ class UntypedRecordsTest {
         switchAt(100, CENTS);
 
         Object inside = ((List<?>) bench.ask(object, "wrap", oldQuote())).getFirst();
-        assertThat(inside instanceof Promise<?> promise ? promise.get() : inside).isEqualTo(Map.of("amount", 500L));
+        assertThat(inside instanceof Promise<?> promise ? promise.get() : inside)
+                .isEqualTo(Map.of("amount", 500L));
     }
 
     private Object oldQuote() {
