@@ -188,6 +188,9 @@ public interface Kernel {
     /** From its next batch on, it writes the forms of this cluster version, and no release that lacks that can open its rows. */
     void raiseVersion(int version);
 
+    /** The cluster version whose forms it writes. */
+    int version();
+
     /** Saves a table's row again, in the form of its version, if the row still exists. */
     void rewrite(byte[] key);
 }

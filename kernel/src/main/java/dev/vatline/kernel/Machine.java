@@ -421,6 +421,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public int version() {
+        return store.version();
+    }
+
+    @Override
     public void rewrite(byte[] key) {
         store.rewrite(key);
     }

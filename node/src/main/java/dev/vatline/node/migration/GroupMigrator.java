@@ -77,13 +77,18 @@ public final class GroupMigrator {
         return applied >= beforeServing;
     }
 
+    /** Whether those that run while it serves have all run too. */
+    boolean isFinished() {
+        return applied == migrations.size();
+    }
+
     /** Does a step of those that remain, if any do, in the kernel's next batch. Returns whether all have now run. */
     boolean stepBeside(Kernel serving) {
         if (applied < migrations.size()) {
             group.servedBy(serving);
             step();
         }
-        return applied == migrations.size();
+        return isFinished();
     }
 
     /** Does one bounded step, whose writes must commit as one batch. */

@@ -13,6 +13,13 @@ public final class ServingMigration {
     public ServingMigration(GroupMigrator migrator, KernelDriver driver) {
         this.migrator = migrator;
         this.driver = driver;
+        // Otherwise each new leader of an idle kernel would commit a batch, and ask for the time, to no purpose.
+        if (migrator.isFinished()) {
+            driver.tell(kernel -> {
+                begunVersion = Math.max(begunVersion, kernel.version());
+                reachedVersion = Math.max(reachedVersion, kernel.version());
+            });
+        }
     }
 
     public void follow(int clusterVersion) {
