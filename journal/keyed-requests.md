@@ -41,7 +41,7 @@ Otherwise a loop that looks up a payee for each request would take a round trip 
 ## Stored keys
 
 `KeyFingerprints` migrates each key to one hash, marked as not exact. The arithmetic is unchanged, so a true retry still matches. The exception is a key of format 2 for a set of alike items, whose hash depended on their order:
-the client no longer computes that second hash, and such a retry gets `UNKNOWN`. Keys of format 1 have no fingerprint, and still answer any request, as that release promised.
+the client no longer computes that second hash, and such a retry gets `UNKNOWN`. Keys of format 1 have no fingerprint, so [every repeat gets `UNKNOWN`](bugs/first-release-key-answered-anything.md).
 
 No migration can finish a call that waits for a promise. Releasing it early breaks its order, and failing it loses a saved send. So `WaitingKeys` runs those saved steps when their promises settle, and until then their keys answer `UNKNOWN`.
 A keyed POST's digest cannot be computed again, so the gateway still sends the first release's beside its own.

@@ -4,6 +4,10 @@ import static dev.vatline.kernel.rig.Wording.numbered;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
@@ -99,6 +103,32 @@ class SessionsTest {
                 .toArray(Act[]::new));
         script.settle();
         assertThat(second.events(Event.Deliver.class)).hasSize(4999);
+    }
+
+    /** The first two releases saved none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailedCallWithNoSavedIdCannotBeRetried(boolean hasId) {
+        Caller worker = script.caller(0, "worker", true);
+        script.on("use", play -> play.tell(play.argument(0), "hello"));
+        worker.tell(script.find(worker, "ann"), "use", worker.export());
+        script.settle();
+        long call = worker.events(Event.Deliver.class).getFirst().call();
+        worker.send(new Act.Answer(call, new Outcome.Failure(Outcome.Certainty.THREW, "Down", "", "client")));
+        script.settle();
+        MemoryRows saved = script.rig.machines.getFirst().rows;
+        MemoryRows rows = saved.copy();
+        Space.CONTINUATIONS.forEach(saved, (key, in) -> {
+            Continuation kept = Continuation.read(in);
+            kept.callId = hasId ? kept.callId : null;
+            var out = new Encoder();
+            kept.write(out);
+            rows.put(Key.toBytes(Space.CONTINUATIONS, key.major(), key.minor()), out.finish());
+        });
+        long id = script.kernel(0).failures().getFirst().id();
+
+        assertThat(Kernel.open(0, rows, _ -> null, SETTINGS).retry(id)).isEqualTo(hasId);
+        script.rig.machines.getFirst().use(kernel -> kernel.dismiss(id));
     }
 
     @Test

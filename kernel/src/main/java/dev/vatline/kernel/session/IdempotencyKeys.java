@@ -81,8 +81,8 @@ public final class IdempotencyKeys {
         if (!first.isWaiting()) {
             begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
         }
-        Fingerprint earlier = first.fingerprint() == null ? once.fingerprint() : first.fingerprint();
-        Fingerprint.Match match = earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
+        Fingerprint earlier = first.fingerprint();
+        Fingerprint.Match match = earlier == null ? Fingerprint.Match.UNSURE : earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
         if (match != Fingerprint.Match.SAME) {
             return match == Fingerprint.Match.OTHER ? REUSED : MAYBE_REUSED;
         }

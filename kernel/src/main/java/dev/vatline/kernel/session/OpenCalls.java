@@ -72,8 +72,7 @@ public final class OpenCalls {
 
     /** @param firstId the id of a retried call's first attempt */
     void add(Session session, Call call, @Nullable CallId firstId) {
-        // Ids must rise, so they keep the session's own number, which may be an alias.
-        long id = Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
+        long id = nextId(session);
         calls.add(
                 session.id,
                 id,
@@ -85,6 +84,11 @@ public final class OpenCalls {
                 && hasRoom(session)) {
             takeNext(session, id);
         }
+    }
+
+    /** Ids must rise, so they keep the session's own number, which may be an alias. */
+    long nextId(Session session) {
+        return Names.of(Names.maker(session.id), store.takeSerials(1), Names.Kind.RECORD);
     }
 
     /** Forgets what an incarnation that has ended was given. */

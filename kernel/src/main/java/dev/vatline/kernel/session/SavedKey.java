@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The row of an idempotency key: what its first request was, and what came of it.
  *
- * @param fingerprint null if the key answers any request, as those of the first release do
+ * @param fingerprint null if the first release saved the key
  * @param result either no bytes and the promise, or the value that this settled to, which has no references
  * @param sinceMillis when its lifetime began, or {@link #WAITING}
  */

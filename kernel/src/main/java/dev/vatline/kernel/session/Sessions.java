@@ -306,6 +306,10 @@ public final class Sessions {
         session.events = new Span();
         session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;
         session.lastGivenEarlier = Math.max(session.lastGivenEarlier, session.lastGiven());
+        if (!session.hasClaims && session.openCalls > 0) {
+            // Formats 1 and 2 did not save how far earlier processes got.
+            session.lastGivenEarlier = openCalls.nextId(session);
+        }
         session.hasIncarnation = false;
         session.savedRequest = 0;
         session.keptNames = 0;

@@ -27,10 +27,12 @@ record WaitingKeys(Heap heap, Protocol protocol) {
                 Arrays.stream(row.references()).skip(1).allMatch(promise -> outcome(session, promise) != null);
         return Decoder.whole(row.bytes(), in -> {
             long incarnation = in.number();
-            long hash = readSum(session, in);
+            long known = in.number();
+            long own = in.number();
+            long hash = known + readRest(session, in);
             return new SavedKey(
                     incarnation,
-                    new Fingerprint(isComplete ? hash : 0, 0, false),
+                    new Fingerprint(isComplete ? hash : 0, own, false),
                     SessionRows.mentioning(row.references()[0]),
                     SavedKey.WAITING);
         });
@@ -73,9 +75,13 @@ record WaitingKeys(Heap heap, Protocol protocol) {
     private long readSum(long session, Decoder in) {
         long known = in.number();
         var _ = in.number();
+        return known + readRest(session, in);
+    }
+
+    private long readRest(long session, Decoder in) {
         long promises = readTerms(in, from -> identity(session, from.name()));
         boolean isStepOfFormat2 = in.remaining() == 0;
-        return known + promises + (isStepOfFormat2 ? 0 : readTerms(in, from -> readSum(session, from)));
+        return promises + (isStepOfFormat2 ? 0 : readTerms(in, from -> readSum(session, from)));
     }
 
     private static long readTerms(Decoder in, ToLongFunction<Decoder> identity) {

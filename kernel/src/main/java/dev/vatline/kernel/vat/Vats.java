@@ -200,6 +200,11 @@ public final class Vats implements Mailboxes {
         return vat != null && !vat.isEnding;
     }
 
+    boolean isSession(long id) {
+        Vat vat = vats.peek(id, 0);
+        return vat != null && vat.isSession;
+    }
+
     @Override
     public long post(long id, Mail mail) {
         return post(edit(id), mail);

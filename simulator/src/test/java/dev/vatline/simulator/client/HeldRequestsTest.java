@@ -11,6 +11,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** A keyed request waits in its client for the promises from outside its block, and holds back only what must follow it. */
@@ -50,6 +51,18 @@ class HeldRequestsTest extends ClientTestBase {
         var _ = find("bob").decide(7);
 
         assertThat(client.await(echo)).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the client cannot see what decides a vat's promise", withExceptions = AssertionError.class)
+    void itEndsThoughOnlyALaterCallOnItsTargetDecidesItsPromise() {
+        Promise<Long> code = bob.pending();
+        Promise<Long> echo = client.once("key", () -> bob.echo(code));
+
+        var _ = bob.decide(7);
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(echo.isSettled()).isTrue();
     }
 
     @Test

@@ -197,6 +197,21 @@ class KeyLifetimeTest {
     }
 
     @Test
+    void aPostToAMissingVatUnderAUsedKeyListsNothing() {
+        Scope scope = References.handleOf(desk).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message("notes", List.of(), scope), scope));
+        for (int number = 0; number < 12; number++) {
+            String key = "payment-" + number;
+            client.await(client.await(client.frontDesk().callOnce(key, "first", "desk", chain)).last());
+            assertThatThrownBy(() -> client.await(client.frontDesk().callOnce(key, "other", "nobody", chain)))
+                    .hasMessageContaining("KeyReused");
+        }
+        world.settle();
+
+        assertThat(world.census().failures()).isZero();
+    }
+
+    @Test
     void aNarrowerTokenOfAnotherHolderGetsNoReferenceFromAKey() {
         assertThatThrownBy(repeatWithNarrowToken("other")).hasMessageContaining("NotAllowed");
     }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -304,6 +305,30 @@ class IgnoredResultsTest {
         List<Object> held = new ArrayList<>();
         Space.HELD.forEach(world.rows(6), (key, _) -> held.add(key));
         assertThat(held).hasSize(1);
+    }
+
+    @Test
+    void aRefusalIsListedThoughItsProcessDiesBeforeItLetsTheResultGo() {
+        client.await(client.once("key", far::open));
+        var _ = client.once("key", far::taken);
+        world.settle();
+        var _ = process.restart();
+        world.run(Duration.ofSeconds(5));
+
+        assertOneIsListedAsPerhapsSeen();
+    }
+
+    @Test
+    @ExpectedToFail(value = "one watcher stands for all of a kernel's ignored results", withExceptions = AssertionError.class)
+    void ignoredCallsThatReturnOnePromiseAreEachCountedWhenItFails() {
+        for (int i = 0; i < 50; i++) {
+            client.release(far.undecided());
+        }
+        world.settle();
+        client.await(client.end("far"));
+        world.settle();
+
+        assertThat(listed().stream().mapToLong(Incident::times).sum()).isEqualTo(50);
     }
 
     private Till till(String name, int kernel) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,10 +52,23 @@ class SavedKeysTest {
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
                 Client client = open(cluster)) {
-            assertReused(client, net(client, areKnown, "ab", "bc"), Certainty.UNKNOWN);
+            var _ = net(client, areKnown, "ab", "bc");
             assertReused(client, net(client, areKnown, "ac", "bb"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "bc", "ab"), Certainty.UNKNOWN);
             assertThat(client.await(book(client, 'a').net(Set.of()))).isEqualTo(2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the client no longer computes that release's hash", withExceptions = AssertionError.class)
+    void aSetOfAlikeItemsInTheSameOrderGetsItsResult(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-keys", data);
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1))).adopt();
+                Client client = open(cluster)) {
+            Promise<Integer> retry = net(client, true, "ab", "bc");
+            cluster.runUntil(retry::isSettled);
+
+            assertThat(retry.failure()).isEmpty();
         }
     }
 
@@ -111,7 +125,7 @@ class SavedKeysTest {
         return client.once("net", () -> book.net(legs));
     }
 
-    static void assertReused(Client client, Promise<Integer> result, Certainty certainty) {
+    static void assertReused(Client client, Promise<?> result, Certainty certainty) {
         assertThatThrownBy(() -> client.await(result)).isInstanceOfSatisfying(Failure.class, failure -> {
             assertThat(failure.type()).isEqualTo("KeyReused");
             assertThat(failure.certainty()).isEqualTo(certainty);

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Remote;
+import dev.vatline.values.References;
+import java.util.function.BiConsumer;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
@@ -44,7 +48,27 @@ class SavedReplicasTest {
     @ValueSource(strings = {"format-1-replicated", "format-2-replicated", "format-3-replicated"})
     void finishesTheWorkInTheSavedFolders(String name, @TempDir Path data) throws IOException {
         SavedFolders.copy(name, data);
-        finishWork(data);
+        finishWork(data, !name.startsWith("format-1"));
+    }
+
+    interface Scanner extends Remote {
+        Promise<Void> scan();
+    }
+
+    @Test
+    void aCallThatWasGivenBeforeTheUpgradeIsNotSaidNotToHaveRun(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-replicated", data);
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(20))).adopt();
+                Client client = openPayments(cluster)) {
+            Scanner scanner = client.publish("printer", Scanner.class, Promise::done);
+            Vault bob = client.lookup("bob", Vault.class);
+            Promise<?> printed = client.once("printed", () -> References.call(bob, "printOn", List.of(scanner, "receipt")));
+
+            assertThatThrownBy(() -> client.await(printed)).isInstanceOfSatisfying(Failure.class, failure -> {
+                assertThat(failure.type()).isEqualTo("UnknownMethod");
+                assertThat(failure.certainty()).isEqualTo(Failure.Certainty.UNKNOWN);
+            });
+        }
     }
 
     @Test
@@ -70,7 +94,7 @@ class SavedReplicasTest {
     void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
         deployAndUpgrade(data);
         leaveWork(data);
-        finishWork(data);
+        finishWork(data, true);
     }
 
     /** The idle shop keeps the first version's state. */
@@ -127,12 +151,12 @@ class SavedReplicasTest {
         }
     }
 
-    private static void finishWork(Path data) {
+    private static void finishWork(Path data, boolean hasFingerprints) {
         try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(20)))
                 .adopt()) {
             Client client = openPayments(cluster);
             cluster.settle();
-            checkSession(client);
+            checkSession(cluster, client, hasFingerprints);
             checkPrograms(client);
             retryFailure(cluster, client);
             assertThat(client.await(client.lookup("carol", Clerk.class).lines()))
@@ -156,8 +180,8 @@ class SavedReplicasTest {
         }
     }
 
-    /** Each key gives its first request's result, and the call that was never answered comes again. */
-    private static void checkSession(Client client) {
+    /** Each key gives its first request's result if it can tell a retry, and the call that was never answered comes again. */
+    private static void checkSession(SavedCluster cluster, Client client, boolean hasFingerprints) {
         Till busy = client.lookup("busy", Till.class);
         Vault bob = client.lookup("bob", Vault.class);
         List<String> printed = new ArrayList<>();
@@ -165,12 +189,20 @@ class SavedReplicasTest {
             printed.add(line);
             return Promise.of(42L);
         });
-        assertThat(client.await(client.once("paid", () -> busy.add(5)))).isEqualTo(5);
-        assertThat(client.await(client.once("waiting", () -> busy.add(100)))).isEqualTo(115);
+        BiConsumer<Promise<?>, Object> check = (repeat, first) -> {
+            if (hasFingerprints) {
+                assertThat((Object) client.await(repeat)).isEqualTo(first);
+            } else {
+                SavedKeysTest.assertReused(client, repeat, Failure.Certainty.UNKNOWN);
+            }
+        };
+        assertThatThrownBy(() -> client.await(client.once("paid", () -> busy.add(6)))).hasMessageContaining("KeyReused");
+        check.accept(client.once("paid", () -> busy.add(5)), 5L);
+        check.accept(client.once("waiting", () -> busy.add(100)), 115L);
         Vault ann = client.lookup("ann", Vault.class);
-        assertThat(client.await(client.once("read", ann::document))).isEqualTo(DEED);
-        assertThat(client.await(client.once("printed", () -> bob.printOn(printer, "receipt"))))
-                .isEqualTo(42);
+        check.accept(client.once("read", ann::document), DEED);
+        check.accept(client.once("printed", () -> bob.printOn(printer, "receipt")), 42L);
+        cluster.settle();
         assertThat(printed).containsExactly("receipt");
         assertThat(client.await(busy.add(0))).isEqualTo(1115);
     }
