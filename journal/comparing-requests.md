@@ -17,7 +17,9 @@ A fingerprint has two sums. `hash` is unchanged, so saved keys still match. `own
 | Equal | Zero in either, as 0.4.0 sends for plain values | The first result |
 | Different | Zero in either | `UNKNOWN` |
 
-No bytes change, so it needs no cluster version. A kernel of 0.4.0 still compares `own` within one process only, and there each promise keeps the identity that its first fingerprint gave it.
+0.4.0's `own` was not zero for a set of alike items. The first version of this change therefore refused their true retries, which a saved folder showed. Now an `own` that has only shapes says so in its top 24 bits, and matches an earlier client's whenever the hashes do.
+
+No format changes, so it needs no cluster version. A kernel of 0.4.0 still compares `own` within one process only, and there each promise keeps the identity that its first fingerprint gave it.
 
 ## Options that were not built
 
@@ -32,5 +34,5 @@ No bytes change, so it needs no cluster version. A kernel of 0.4.0 still compare
 ## Costs
 
 - After a restart, a true retry gets `UNKNOWN` if it passes an unpublished object, a resolver or an undecided promise, or if its types have changed.
-- So it does if only one of the two clients is of 0.4.0, and the request has a set of alike items with several references each. If either is, so does any promise of its own.
+- If either client is of 0.4.0, so it does with any promise of its own.
 - A shape is read from the bytes. Another request whose `Optional` or list is empty where the first one's was not gets `UNKNOWN`, where it got `NOT_RUN`.

@@ -9,4 +9,4 @@
 **Fix.** When such a session gets its next process, all its open calls count as given. A failed call to a client that has no saved id cannot be retried. Neither needs a migration, since the rows show what they lack.
 A session that release 0.3.0 or 0.4.0 has already given to a new process looks like any other, so only what was given since then counts for it.
 
-**Tests.** `SavedReplicasTest.aCallThatWasGivenBefore*` and `SessionsTest.aFailedCallWithNoSavedId*`.
+**Tests.** `EarlySessionsTest` and `SessionsTest.aFailedCallWithNoSavedId*`.

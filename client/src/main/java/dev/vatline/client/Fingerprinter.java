@@ -21,6 +21,7 @@ final class Fingerprinter {
     private final LastingIdentities<Long> identities;
     private long sum;
     private long own;
+    private boolean hasOwn;
     private boolean isExact = true;
 
     private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities) {
@@ -38,7 +39,9 @@ final class Fingerprinter {
             }
         }
         print.add(mix(-1, 0), result);
-        return new Fingerprint(print.sum, print.own, print.isExact);
+        return print.hasOwn
+                ? new Fingerprint(print.sum, print.own, print.isExact)
+                : Fingerprint.ofValues(print.sum, print.own, print.isExact);
     }
 
     private void add(int index, Draft.Step step) {
@@ -80,6 +83,7 @@ final class Fingerprinter {
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
         sum += Fingerprint.term(place, item.sum);
         isExact &= item.isExact;
+        hasOwn |= item.hasOwn;
         own += item.own == 0 ? 0 : Fingerprint.term(place, item.own);
     }
 
@@ -108,6 +112,7 @@ final class Fingerprinter {
         } else if (held.export == null ? held.own != null : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
+            hasOwn = true;
         } else if (outcome == null && lookup != null && lookup.isLane()) {
             sum += Fingerprint.term(place, lookup.identityOfLane());
             // Another attempt may have had the lane from a vat, and so not have known its names.

@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.wire.session.Fingerprint;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,5 +21,13 @@ class FingerprintTest {
     void withoutShapesOnlyARetryIsRecognised(long firstOwn, long laterHash, long laterOwn, Fingerprint.Match match) {
         assertThat(new Fingerprint(1, firstOwn, true).compare(new Fingerprint(laterHash, laterOwn, true), false))
                 .isEqualTo(match);
+    }
+
+    @Test
+    void anEarlierClientsSumForAlikeItemsDoesNotHideARetry() {
+        var earlier = new Fingerprint(1, 7, true);
+
+        assertThat(earlier.compare(Fingerprint.ofValues(1, -1, true), false)).isEqualTo(Fingerprint.Match.SAME);
+        assertThat(earlier.compare(Fingerprint.ofValues(2, -1, true), false)).isEqualTo(Fingerprint.Match.UNSURE);
     }
 }

@@ -5,16 +5,16 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Encoder;
-import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -26,10 +26,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
     private static final Settings SETTINGS = Settings.DEFAULT;
@@ -235,6 +237,28 @@ class SessionsTest {
                 new Act.Send(ann, value("pay"), result),
                 new Act.Keep(result));
         assertThat(client.await(result)).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a second attach is taken however late it is", withExceptions = AssertionError.class)
+    void aDeadProcessWhoseSecondAttachIsLateDoesNotShutOutANewerOne() {
+        Kernel kernel = Kernel.open(0, new MemoryRows(), _ -> null, SETTINGS);
+        kernel.setTime(0, 0);
+        kernel.clientConnected(1, Line.PRINCIPAL);
+        kernel.setTime(10_000, 10_000);
+        var sentAtZero = new FromClient.Attach("teller", false, 1, false, 0, 0, true);
+        kernel.receiveFromClient(1, FromClient.encode(List.of(sentAtZero)));
+        var _ = kernel.seal();
+
+        kernel.clientConnected(2, Line.PRINCIPAL);
+        var begunAtFive = new FromClient.Attach("teller", false, 2, false, 0, 5000, false);
+        kernel.receiveFromClient(2, FromClient.encode(List.of(begunAtFive)));
+
+        assertThat(kernel.seal().stream()
+                        .flatMap(output -> output instanceof Output.ForClient sent
+                                ? ToClient.decode(sent.packet()).stream()
+                                : Stream.empty()))
+                .hasAtLeastOneElementOfType(ToClient.Attached.class);
     }
 
     private static String ending(FromClient... messages) {

@@ -82,7 +82,9 @@ public final class IdempotencyKeys {
             begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
         }
         Fingerprint earlier = first.fingerprint();
-        Fingerprint.Match match = earlier == null ? Fingerprint.Match.UNSURE : earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
+        Fingerprint.Match match = earlier == null
+                ? Fingerprint.Match.UNSURE
+                : earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
         if (match != Fingerprint.Match.SAME) {
             return match == Fingerprint.Match.OTHER ? REUSED : MAYBE_REUSED;
         }

@@ -114,7 +114,10 @@ public final class Failures implements FailureList {
 
     /** A retry needs the kept message, which is deleted when its vat ends. Formats 1 and 2 kept those of hosts too. */
     public boolean canRetry(Row row) {
-        return row.failure.object() != Names.NONE && !Names.isHost(row.failure.object()) && vats.isOpen(row.vat) && !lacksCallId(row);
+        return row.failure.object() != Names.NONE
+                && !Names.isHost(row.failure.object())
+                && vats.isOpen(row.vat)
+                && !lacksCallId(row);
     }
 
     /** Formats 1 and 2 did not keep the id of a call to a client. Under a new one, it could be applied twice. */

@@ -11,8 +11,8 @@ import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keyed request waits in its client for the promises from outside its block, and holds back only what must follow it. */
 class HeldRequestsTest extends ClientTestBase {

@@ -202,7 +202,8 @@ class KeyLifetimeTest {
         List<Packed> chain = List.of(Packed.of(Values.message("notes", List.of(), scope), scope));
         for (int number = 0; number < 12; number++) {
             String key = "payment-" + number;
-            client.await(client.await(client.frontDesk().callOnce(key, "first", "desk", chain)).last());
+            client.await(client.await(client.frontDesk().callOnce(key, "first", "desk", chain))
+                    .last());
             assertThatThrownBy(() -> client.await(client.frontDesk().callOnce(key, "other", "nobody", chain)))
                     .hasMessageContaining("KeyReused");
         }

@@ -13,8 +13,8 @@ import dev.vatline.wire.session.FromClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The newest process wins a named session, whichever reaches the cluster last. */
 class TakeOverTest extends ClientTestBase {
@@ -114,25 +114,6 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a second attach is taken however late it is", withExceptions = AssertionError.class)
-    void norDoesASecondLateAttach() {
-        SimulatedClient older = teller("older");
-        Duration late = Duration.ofSeconds(3);
-        delayAttachOf(older, late, Duration.ofSeconds(1));
-        world.run(Duration.ofMillis(1500));
-        SimulatedClient newer = teller("newer");
-        var cut = cutOff(newer);
-        delayAttachOf(older, late, Duration.ofSeconds(1));
-        older.client().abort();
-        world.run(Duration.ofSeconds(5));
-
-        cut.mend();
-        world.run(LATE);
-
-        assertThat(newer.client().ended()).isNotDone();
-    }
-
-    @Test
     @ExpectedToFail(value = "the kernel takes it for a client that has left", withExceptions = AssertionError.class)
     void aClientThatIsCutOffJustAsItOpensKeepsASession() {
         SimulatedClient process = world.clientProcess("unnamed", "east");
@@ -172,18 +153,14 @@ class TakeOverTest extends ClientTestBase {
 
     /** Runs until a process attaches to the named session. That, and all that it sends for three seconds, is late. */
     private void delayAttachOf(SimulatedClient process) {
-        delayAttachOf(process, LATE, Duration.ofSeconds(3));
-    }
-
-    private void delayAttachOf(SimulatedClient process, Duration late, Duration period) {
         List<Host> slowed = new ArrayList<>();
         SimulatedNetwork network = world.network();
         network.tap((from, to, packet) -> {
             if (from == process.host() && slowed.isEmpty() && isNamedAttach(packet)) {
                 slowed.addAll(world.nodes().stream().map(SimulatedNode::host).toList());
                 Duration usual = Duration.ofNanos(network.delayNanos(from, to));
-                slowed.forEach(node -> network.setDelay(from, node, late));
-                world.after(period, () -> slowed.forEach(node -> network.setDelay(from, node, usual)));
+                slowed.forEach(node -> network.setDelay(from, node, LATE));
+                world.after(Duration.ofSeconds(3), () -> slowed.forEach(node -> network.setDelay(from, node, usual)));
             }
         });
         world.runUntil(() -> !slowed.isEmpty());

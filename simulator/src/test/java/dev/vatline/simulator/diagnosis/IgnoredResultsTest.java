@@ -25,11 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's failure reaches its caller or the operator, and never both or neither. */
 class IgnoredResultsTest {
@@ -319,7 +319,9 @@ class IgnoredResultsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "one watcher stands for all of a kernel's ignored results", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "one watcher stands for all of a kernel's ignored results",
+            withExceptions = AssertionError.class)
     void ignoredCallsThatReturnOnePromiseAreEachCountedWhenItFails() {
         for (int i = 0; i < 50; i++) {
             client.release(far.undecided());

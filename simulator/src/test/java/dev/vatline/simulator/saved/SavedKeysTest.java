@@ -18,11 +18,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second release wrote the saved folder by {@link #useKeys}. Its fingerprints depend on the order of a set. */
 class SavedKeysTest {
@@ -63,7 +63,8 @@ class SavedKeysTest {
     @ExpectedToFail(value = "the client no longer computes that release's hash", withExceptions = AssertionError.class)
     void aSetOfAlikeItemsInTheSameOrderGetsItsResult(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
-        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1))).adopt();
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
                 Client client = open(cluster)) {
             Promise<Integer> retry = net(client, true, "ab", "bc");
             cluster.runUntil(retry::isSettled);

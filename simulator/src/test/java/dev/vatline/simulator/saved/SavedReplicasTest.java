@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
-import dev.vatline.api.Remote;
-import dev.vatline.values.References;
-import java.util.function.BiConsumer;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.store.Space;
@@ -20,6 +18,7 @@ import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.References;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,11 +58,13 @@ class SavedReplicasTest {
     @Test
     void aCallThatWasGivenBeforeTheUpgradeIsNotSaidNotToHaveRun(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-replicated", data);
-        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(20))).adopt();
+        try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(20)))
+                        .adopt();
                 Client client = openPayments(cluster)) {
             Scanner scanner = client.publish("printer", Scanner.class, Promise::done);
             Vault bob = client.lookup("bob", Vault.class);
-            Promise<?> printed = client.once("printed", () -> References.call(bob, "printOn", List.of(scanner, "receipt")));
+            Promise<?> printed =
+                    client.once("printed", () -> References.call(bob, "printOn", List.of(scanner, "receipt")));
 
             assertThatThrownBy(() -> client.await(printed)).isInstanceOfSatisfying(Failure.class, failure -> {
                 assertThat(failure.type()).isEqualTo("UnknownMethod");
@@ -196,7 +198,8 @@ class SavedReplicasTest {
                 SavedKeysTest.assertReused(client, repeat, Failure.Certainty.UNKNOWN);
             }
         };
-        assertThatThrownBy(() -> client.await(client.once("paid", () -> busy.add(6)))).hasMessageContaining("KeyReused");
+        assertThatThrownBy(() -> client.await(client.once("paid", () -> busy.add(6))))
+                .hasMessageContaining("KeyReused");
         check.accept(client.once("paid", () -> busy.add(5)), 5L);
         check.accept(client.once("waiting", () -> busy.add(100)), 115L);
         Vault ann = client.lookup("ann", Vault.class);

@@ -18,6 +18,20 @@ import java.util.Arrays;
  * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
  */
 public record Fingerprint(long hash, long own, boolean isExact) {
+    private static final int SHAPE_BITS = 40;
+
+    /** The other bits of an {@code own} that has only shapes. Any number would do, if no earlier client's sum is likely to have it. */
+    private static final long ONLY_SHAPES = 0x5A_9E5D;
+
+    /** For a request that has none of the client's own objects and promises. */
+    public static Fingerprint ofValues(long hash, long shapes, boolean isExact) {
+        return new Fingerprint(hash, ONLY_SHAPES << SHAPE_BITS | shapes >>> (Long.SIZE - SHAPE_BITS), isExact);
+    }
+
+    private boolean hasOnlyShapes() {
+        return own >>> SHAPE_BITS == ONLY_SHAPES;
+    }
+
     /** How a request compares with the first that had its key. */
     public enum Match {
         SAME,
@@ -28,7 +42,9 @@ public record Fingerprint(long hash, long own, boolean isExact) {
     public Match compare(Fingerprint later, boolean isOfSameProcess) {
         boolean areAlike = own == later.own;
         boolean lacksShapes = !isOfSameProcess && (own == 0 || later.own == 0);
-        if (hash == later.hash && (areAlike || lacksShapes)) {
+        // Equal hashes have the client's own things in the same places. So if only one says that there are none, the
+        // other is an earlier client's, whose sum was not zero for a set of alike items.
+        if (hash == later.hash && (areAlike || lacksShapes || hasOnlyShapes() != later.hasOnlyShapes())) {
             return Match.SAME;
         }
         boolean areComparable = isOfSameProcess || (areAlike && !lacksShapes);
