@@ -142,7 +142,7 @@ final class Crew {
     }
 
     void expectRefusal(Object... words) {
-        int before = mapVersion();
+        long before = mapVersion();
         Launcher.Reply reply = cluster.launcher.ask(command(words));
         stage.expect(
                 Claim.MEMBERSHIP_GUARDS,
@@ -194,8 +194,8 @@ final class Crew {
         return cluster.members().stream().map(Node::name).toList();
     }
 
-    private int mapVersion() {
-        return cluster.status().required("map_version").asInt();
+    private long mapVersion() {
+        return cluster.status().required("map_version").asLong();
     }
 
     private static Object[] command(Object... words) {

@@ -53,6 +53,9 @@ public record Charter(
     /** A stored charter may be in an earlier one, so it is read through its migrations. */
     public static final int FORMAT = 4;
 
+    /** The version skips at least this far when the keepers may have lost some. */
+    public static final long LEAST_SKIP = 1_000_000;
+
     public Charter {
         firstMembers = List.copyOf(firstMembers);
         tokens = List.copyOf(tokens);
@@ -116,6 +119,33 @@ public record Charter(
                 pastRights,
                 other,
                 quotas);
+    }
+
+    public Charter withVersion(long version) {
+        return new Charter(
+                fingerprint,
+                layout,
+                new ClusterMap(
+                        map.cluster(),
+                        version,
+                        map.directoryKernels(),
+                        map.nodes(),
+                        map.kernels(),
+                        map.heirs(),
+                        map.replaced()),
+                keepers,
+                firstMembers,
+                tokens,
+                restoredKernels,
+                changes,
+                pastRights,
+                clusterVersion,
+                quotas);
+    }
+
+    /** Whether it may have gone on without versions that were lost. */
+    public boolean hasSkipped() {
+        return version() > LEAST_SKIP;
     }
 
     public Holders holders() {

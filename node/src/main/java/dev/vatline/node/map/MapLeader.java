@@ -2,6 +2,7 @@ package dev.vatline.node.map;
 
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.audit.KeeperEntries;
@@ -71,6 +72,7 @@ public final class MapLeader {
     private final KeeperEntries auditLog;
     private final ListedChanges changes;
     private final SecondRegion secondRegion;
+    private final LostVersions lost;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -83,6 +85,7 @@ public final class MapLeader {
         this.outlet = outlet;
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
+        lost = new LostVersions(leadership.rows());
         auditLog = new KeeperEntries(leadership.rows());
         changes = new ListedChanges(leadership, self.id());
         byte[] saved = leadership.rows().get(Charter.rowKey());
@@ -113,23 +116,34 @@ public final class MapLeader {
 
     public void checkedIn(int node) {
         roll.heard(node, loop.steadyMillis());
+        if (mayBeAhead(node)) {
+            outlet.askVersion(node);
+        }
     }
 
-    void heardVersion(int node, long version, boolean isSaved) {
+    public void heardVersion(int node, long version, boolean isSaved) {
+        lost.heard(node, version);
         secondRegion.heard(latest, node, version, isSaved, loop.steadyMillis());
     }
 
     /** Takes the kernels that its own node knows to have begun, which it must have before it answers any other. */
     void remind(byte[] begun) {
         if (records.lacksAny(begun)) {
+            lost.suspect();
             records.presumeBegun(latest.map().kernels().size());
             records.add(List.of(), begun);
         }
     }
 
-    /** The keepers' group has been overridden at some time, so if it has no records it may have lost them. */
-    public void overridden() {
-        if (records.isNew()) {
+    /**
+     * Takes this leader's term.
+     *
+     * @param isFirst whether this process has known no earlier leader, so that every keeper may have started on an old folder
+     */
+    public void elected(int term, boolean isFirst) {
+        lost.elected(term, isFirst && !records.isNew());
+        // A group that has been overridden at some time, and has no records, may have lost them.
+        if (records.isNew() && Replica.isOverrideBetween(0, term)) {
             records.presumeBegun(latest.map().kernels().size());
         }
     }
@@ -197,6 +211,9 @@ public final class MapLeader {
     /** Whether it has led for long enough to judge an amendment. */
     public boolean canJudge(Amendment amendment) {
         refresh();
+        if (awaitsCopies()) {
+            return false;
+        }
         return switch (amendment) {
             case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
                 roll.isComplete(latest.map());
@@ -231,7 +248,7 @@ public final class MapLeader {
                 return;
             }
             Charter listed = isNew ? list(next, who, amendment) : next;
-            commit(listed, () -> then.accept(confirmation(listed, amendment)));
+            commit(listed, committed -> then.accept(confirmation(committed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
@@ -275,7 +292,7 @@ public final class MapLeader {
         summonAbsent();
         records.commit();
         proveIfPossible();
-        if (leadership.isBacklogged() || !roll.isComplete(latest.map())) {
+        if (leadership.isBacklogged() || !roll.isComplete(latest.map()) || awaitsCopies()) {
             return;
         }
         if (!pace.takeTurn(latest.map(), loop.steadyMillis()) && settled.isEmpty() && vatMoves.isEmpty()) {
@@ -301,7 +318,7 @@ public final class MapLeader {
         moveLog.add(moves);
         Charter next = draft.finish();
         if (next.version() > latest.version()) {
-            commit(next, () -> {});
+            commit(next, _ -> {});
         } else if (!vatMoves.isEmpty()) {
             leadership.commit(() -> {});
         }
@@ -366,6 +383,7 @@ public final class MapLeader {
         // heard of.
         if (self.charter().version() > latest.version()) {
             latest = self.charter();
+            lost.suspect();
             latest.changes().forEach(auditLog::add);
             records.presumeBegun(latest.map().kernels().size());
         }
@@ -377,13 +395,26 @@ public final class MapLeader {
         roll.advance(latest.map(), loop.steadyMillis());
     }
 
-    private void commit(Charter next, Runnable then) {
+    /** Whether a node that is up may have a lost version, which the next change would outrank. */
+    private boolean awaitsCopies() {
+        return lost.areSuspected()
+                && (!roll.isComplete(latest.map())
+                        || latest.map().members().stream()
+                                .anyMatch(node -> roll.isPresent(node.id()) && mayBeAhead(node.id())));
+    }
+
+    private boolean mayBeAhead(int node) {
+        return node != self.id() && lost.mayBeOn(node, latest);
+    }
+
+    private void commit(Charter draft, Consumer<Charter> then) {
+        Charter next = lost.outrank(draft, loop.wallMillis());
         latest = next;
         leadership.rows().put(Charter.rowKey(), next.encode());
         leadership.commit(() -> {
             changes.committed(next);
             outlet.publish(next);
-            then.run();
+            then.accept(next);
         });
     }
 }

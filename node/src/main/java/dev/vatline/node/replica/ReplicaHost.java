@@ -525,9 +525,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     private void startMap(Leadership granted) {
         mapLeader = leaders.startMap(granted);
-        if (Replica.isOverrideBetween(0, term)) {
-            mapLeader.overridden();
-        }
+        mapLeader.elected(term, leaders.pasts().proofs() == 0);
         ahead.leadKeepers(granted);
         started();
     }

@@ -118,7 +118,9 @@ class KeeperTest implements MapLeader.Outlet {
     public void summon(int node) {}
 
     @Override
-    public void askVersion(int node) {}
+    public void askVersion(int node) {
+        keeper.heardVersion(node, self.charter().version(), true);
+    }
 
     private void report(long version) {
         keeper.settled(MOVING, version);
