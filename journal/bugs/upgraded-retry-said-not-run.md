@@ -9,6 +9,6 @@ The reverse was there too: after a migration from euros to cents, five cents got
 
 **Fix.** A fingerprint also covers its values' shapes. If those differ between two processes, the answer is `UNKNOWN`. See [the design](../comparing-requests.md).
 
-**Elsewhere.** The client said `NOT_RUN` when it refused a keyed request as too large for its node, though another node may have taken an earlier attempt. `failures` said so of the one-way calls in a repeat that could not be compared. Both are now `UNKNOWN`.
+**Elsewhere.** `failures` said `NOT_RUN` of the one-way calls in a repeat that could not be compared. That is now `UNKNOWN`.
 
-**Tests.** `OnceAcrossProcessesTest.aRequestThatAnUpgradedJar*` and `fiveCents*`, and `FingerprintTest`.
+**Tests.** `OnceAcrossProcessesTest.aRequestThatAnUpgradedJar*` and `fiveCents*`, `IgnoredResultsTest.aOneWayCallInARepeat*` and `FingerprintTest`.

@@ -5,18 +5,22 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait for a cut follows its reference to whichever kernel that leads to. */
 class CutWaitsTest {
@@ -56,6 +60,34 @@ class CutWaitsTest {
         watchPromiseForSink();
 
         client.ask(ann, "flood 60");
+
+        assertSeen("cut");
+    }
+
+    @Test
+    @ExpectedToFail(value = "format 2 did not save the reference", withExceptions = AssertionError.class)
+    void oneThatTheSecondReleaseSavedRunsAfterItsObjectHasMoved() {
+        client.ask(ann, "watch", sink);
+        script.settle();
+        Machine machine = script.rig.machines.get(1);
+        machine.crash(10);
+        Space.CONTINUATIONS.forEach(machine.rows.copy(), (key, in) -> {
+            var out = new Encoder().name(in.name());
+            // The message takes the reference over, so that its count stays right.
+            Value.read(in).withReferences(in.names()).write(out);
+            out.names(new long[0]);
+            while (in.remaining() > 0) {
+                out.tag(in.tag());
+            }
+            machine.rows.put(Key.toBytes(Space.CONTINUATIONS, key.major(), key.minor()), out.finish());
+        });
+        script.rig.clock.runFor(1000);
+        client.await(script.move(sink, 2, 0));
+        client.ask(ann, "flood 1");
+        script.settle();
+
+        client.ask(ann, "flood 60");
+        client.await(script.move(sink, 0, 2));
 
         assertSeen("cut");
     }

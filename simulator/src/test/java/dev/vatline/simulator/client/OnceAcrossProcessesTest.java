@@ -3,6 +3,7 @@ package dev.vatline.simulator.client;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
@@ -131,6 +132,16 @@ class OnceAcrossProcessesTest extends ClientTestBase {
         assertFails(() -> take(five, 0.1f, Optional.empty()), UNKNOWN, "KeyReused");
         assertFails(() -> take(Set.of(new Money(6), new Money(7)), 0.1f), NOT_RUN, "KeyReused");
         assertThat(take(five, 0.1f)).isEqualTo(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a hash has no types, so zero cannot count as missing",
+            withExceptions = AssertionError.class)
+    void aRetryWithAnAddedComponentGetsItsResult() {
+        var _ = take(Set.of(new Money(5)), 1f);
+
+        assertThatCode(() -> take(Set.of(new WithFee(5, 0)), 1f)).doesNotThrowAnyException();
     }
 
     @Test

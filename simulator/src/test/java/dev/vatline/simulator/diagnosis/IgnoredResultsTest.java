@@ -333,6 +333,24 @@ class IgnoredResultsTest {
         assertThat(listed().stream().mapToLong(Incident::times).sum()).isEqualTo(50);
     }
 
+    @Test
+    void aOneWayCallInARepeatThatCannotBeComparedIsNotListedAsNotRun() {
+        for (int run = 0; run < 2; run++) {
+            Client next = process.restart();
+            Till till = next.await(next.lookup("far", Till.class));
+            Till undecided = next.<Till>newPromise().promise().as(Till.class);
+            var _ = next.future(next.once("key", () -> {
+                till.callAndKeep(till, 1, Path.DIRECT, undecided, 1, true);
+                return till.open();
+            }));
+            world.run(Duration.ofSeconds(5));
+        }
+
+        assertThat(world.kernelIds().stream().flatMap(kernel -> world.kernel(kernel).failures().stream()))
+                .extracting(each -> each.failure().type() + " " + each.failure().certainty())
+                .containsExactly("KeyReused UNKNOWN");
+    }
+
     private Till till(String name, int kernel) {
         return client.await(
                 client.create(name, Till.class, Blueprint.of(Drawer.class).onKernel(kernel)));
