@@ -81,7 +81,9 @@ public final class ValueHash {
     private long item(ItemKind token) {
         long outer = position;
         long variant = token == ItemKind.FRACTION && in.number() instanceof Float ? 1 : 0;
-        position = mix(mix(outer, token.name().hashCode() + variant), in.tag());
+        // Equal sets, and equal maps, are the same whichever classes hold them.
+        int tag = !in.isUnordered() ? in.tag() : token == ItemKind.LIST ? Cbor.UNORDERED_TAG : 0;
+        position = mix(mix(outer, token.name().hashCode() + variant), tag);
         kinds.add(position);
         long content = content(token, outer == 0);
         position = outer;

@@ -14,9 +14,14 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.values.References;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +48,16 @@ class OnceAcrossProcessesTest extends ClientTestBase {
         }
     }
 
+    record Filing(
+            Map<String, Long> fees,
+            Set<String> tags,
+            Set<Decided> ways,
+            Map<Decided, Long> counts,
+            Map<Long, Long> pairs) {}
+
     interface Till extends Remote {
+        Promise<Integer> file(Filing filing);
+
         Promise<Integer> take(Set<Money> notes, float rate);
 
         Promise<Integer> share(Promise<List<Desk>> payees);
@@ -51,6 +65,11 @@ class OnceAcrossProcessesTest extends ClientTestBase {
 
     static final class Drawer extends Durable<Void> implements Till {
         private int count;
+
+        @Override
+        public Promise<Integer> file(Filing filing) {
+            return Promise.of(++count);
+        }
 
         @Override
         public Promise<Integer> take(Set<Money> notes, float rate) {
@@ -145,10 +164,34 @@ class OnceAcrossProcessesTest extends ClientTestBase {
     }
 
     @Test
+    void theClassOfASetOrAMapDoesNotCount() {
+        Map<String, Long> fees = Map.of("a", 1L);
+        Set<String> tags = Set.of("a");
+        Set<Decided> ways = Set.of(Decided.AWAITED);
+        Map<Decided, Long> counts = Map.of(Decided.AWAITED, 1L);
+        Map<Long, Long> pairs = Map.of(1L, 2L);
+        assertThat(file(new Filing(fees, tags, ways, counts, pairs))).isOne();
+
+        assertThat(file(new Filing(
+                        new TreeMap<>(fees),
+                        new TreeSet<>(tags),
+                        EnumSet.copyOf(ways),
+                        new EnumMap<>(counts),
+                        new TreeMap<>(pairs))))
+                .isOne();
+    }
+
+    @Test
     void fiveCentsDoNotGetTheResultOfFiveEuros() {
         var _ = take(Set.of(new Money(5)), 1f);
 
         assertFails(() -> take(Set.of(new InCents(5)), 1f), UNKNOWN, "KeyReused");
+    }
+
+    private int file(Filing filing) {
+        client = process.restart();
+        return client.await(
+                client.once("key", () -> client.lookup("till", Till.class).file(filing)));
     }
 
     private Object take(Object... arguments) {
