@@ -87,8 +87,7 @@ class FirstReleaseOrdersTest {
     }
 
     private void finish(Turn changing) {
-        Turn staged = bench.resume(Bench.acts(changing, Act.Await.class).getFirst());
-        bench.resume(Bench.acts(staged, Act.Await.class).getFirst());
+        RegistryTest.finish(bench, changing);
     }
 
     private Turn release(String members, FrontDesk.Intent intent) {

@@ -339,6 +339,10 @@ class RegistryTest {
 
     /** Runs both rounds of a change that no kernel has to hear of. */
     private void finish(Turn changing) {
+        finish(bench, changing);
+    }
+
+    static void finish(Bench bench, Turn changing) {
         Turn turn = changing;
         do {
             turn = bench.resume(Bench.acts(turn, Act.Await.class).getFirst());
