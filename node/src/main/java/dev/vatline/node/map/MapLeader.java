@@ -41,6 +41,9 @@ public final class MapLeader {
 
     private static final int SUMMONS_PER_PLAN = 8;
 
+    /** How long the only keeper leads before it does without the reminders that it does not need. */
+    private static final long LATECOMERS_MILLIS = 1_500;
+
     /** What a keeper does to the cluster. */
     public interface Outlet {
         void publish(Charter committed);
@@ -73,6 +76,7 @@ public final class MapLeader {
     private final ListedChanges changes;
     private final SecondRegion secondRegion;
     private final LostVersions lost;
+    private final long sinceMillis;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -83,6 +87,7 @@ public final class MapLeader {
         this.loop = loop;
         this.self = self;
         this.outlet = outlet;
+        sinceMillis = loop.steadyMillis();
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         lost = new LostVersions(leadership.rows());
@@ -332,7 +337,7 @@ public final class MapLeader {
         boolean isComplete = roll.isComplete(self.map());
         List<Integer> nodes = unproven.keySet().stream()
                 .filter(node ->
-                        (isAlone() && node == self.id()) ? isComplete && isReminded() : isComplete || !records.isNew())
+                        (isAlone() && node == self.id()) ? isReminded(isComplete) : isComplete || !records.isNew())
                 .toList();
         List<Runnable> waiting =
                 nodes.stream().map(unproven::get).filter(Objects::nonNull).toList();
@@ -343,7 +348,10 @@ public final class MapLeader {
     }
 
     /** Whether half of the other nodes have checked in, and so one that knows whatever most of them were told. */
-    private boolean isReminded() {
+    private boolean isReminded(boolean isComplete) {
+        if (!isComplete && (records.isNew() || loop.steadyMillis() - sinceMillis < LATECOMERS_MILLIS)) {
+            return false;
+        }
         List<Member> others = self.map().members().stream()
                 .filter(node -> node.id() != self.id())
                 .toList();

@@ -24,9 +24,9 @@ class BusyClusterTest {
     /** For each trader. That is two thirds of what the busiest machine can do. */
     private static final double TRADES_PER_SECOND = 30;
 
-    /** The second node of each region only confirms the time. */
+    /** The other nodes of each region only confirm the time. */
     private final World world = World.plan()
-            .nodesPerRegion(2)
+            .nodesPerRegion(3)
             .replicas(1)
             .instantDisks()
             .costs(Costs.TWO_CORES)
@@ -39,7 +39,7 @@ class BusyClusterTest {
             .mapToObj(number -> client.await(client.create(
                     "trader " + number,
                     Trader.class,
-                    Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS * 2))))
+                    Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS * 3))))
             .toList();
     private long mostHeldFrames;
 

@@ -55,7 +55,8 @@ final class Stage {
         CURRENT.set(this);
         this.layout = layout;
         world = World.plan()
-                .regions("A", "B", "C", "D", "E", DIRECTOR)
+                // The first has the map, which an actor's node needs after a restart, whatever route is held.
+                .regions(DIRECTOR, "A", "B", "C", "D", "E")
                 .nodesPerRegion(1)
                 .replicas(1)
                 .delays(CLIENT_TO_NODE, HOP)
@@ -69,7 +70,7 @@ final class Stage {
         bare = world.census();
         director = world.client(DIRECTOR);
         for (String name : NAMES) {
-            int kernel = layout == Layout.ONE_KERNEL ? 0 : NAMES.indexOf(name);
+            int kernel = 1 + (layout == Layout.ONE_KERNEL ? 0 : NAMES.indexOf(name));
             boolean isClient = layout.isClient(name);
             actors.put(name, new Actor(this, name, kernel, isClient, isClient ? outside(name) : inside(name, kernel)));
         }
