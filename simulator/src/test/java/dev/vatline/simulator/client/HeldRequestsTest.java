@@ -11,6 +11,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -63,6 +64,32 @@ class HeldRequestsTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(echo.isSettled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it looks the name up again, to learn whether it is a service",
+            withExceptions = AssertionError.class)
+    void itDoesNotWaitForTheDirectoryOnceItsVatHasBeenFound() {
+        upTo(12).forEach(number -> desk(operator, "near-" + number, 0));
+        var desks = upTo(12).stream()
+                .map(number -> client.await(find("near-" + number)))
+                .toList();
+        var far = IntStream.range(SOUTH, SOUTH + 3)
+                .mapToObj(kernel -> world.leaderOf(kernel).host())
+                .toList();
+        var rest = world.nodes().stream()
+                .map(node -> node.host())
+                .filter(host -> !far.contains(host))
+                .toList();
+        var _ = world.network().partition(far, rest);
+
+        var results = desks.stream()
+                .map(desk -> client.once("key-" + desks.indexOf(desk), () -> desk.note(1)))
+                .toList();
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(results.stream().filter(Promise::isSettled).count()).isEqualTo(12);
     }
 
     @Test
