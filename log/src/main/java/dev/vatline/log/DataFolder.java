@@ -1,5 +1,7 @@
 package dev.vatline.log;
 
+import java.util.Objects;
+import java.nio.file.LinkOption;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.Injection;
@@ -50,12 +52,27 @@ public final class DataFolder implements AutoCloseable {
     public static DataFolder open(Path path, String cluster, String node, @Nullable Injection injection) {
         DataFolder folder = lock(path, injection);
         try {
-            folder.claim("node " + node + " of cluster " + cluster);
+            folder.claim(ownerOf(cluster, node));
             folder.storage.deleteLeftovers();
             return folder;
         } catch (RuntimeException e) {
             folder.close();
             throw e;
+        }
+    }
+
+    /** Throws if {@link #open} would, unless only because the folder is in use. It changes nothing. */
+    public static void requireFit(Path path, String cluster, String node) {
+        Path nearest = path.toAbsolutePath();
+        while (!Files.exists(nearest, LinkOption.NOFOLLOW_LINKS)) {
+            nearest = Objects.requireNonNull(nearest.getParent());
+        }
+        if (!Files.isDirectory(nearest) || !Files.isWritable(nearest)) {
+            throw new IllegalStateException("cannot use the data folder " + path + ": " + nearest + " is not a folder that can be written");
+        }
+        byte[] mark = Files.exists(path) ? load(path, OWNER_FILE) : null;
+        if (mark != null) {
+            requireOwner(path, mark, ownerOf(cluster, node));
         }
     }
 
@@ -131,8 +148,16 @@ public final class DataFolder implements AutoCloseable {
         byte[] mark = storage.load(OWNER_FILE);
         if (mark == null) {
             storage.save(OWNER_FILE, owner.getBytes(StandardCharsets.UTF_8));
-            return;
+        } else {
+            requireOwner(path, mark, owner);
         }
+    }
+
+    private static String ownerOf(String cluster, String node) {
+        return "node " + node + " of cluster " + cluster;
+    }
+
+    private static void requireOwner(Path path, byte[] mark, String owner) {
         String found = new String(mark, StandardCharsets.UTF_8);
         if (!found.equals(owner)) {
             throw new IllegalStateException("the data folder " + path + " belongs to " + found + ", not to " + owner);

@@ -37,7 +37,7 @@ public final class NodeMain {
         LastResort resort = new LastResort();
         Thread.setDefaultUncaughtExceptionHandler(resort);
         // Before the trial, which writes in the folder.
-        FolderCheck.require(config.data(), config.founding()).forEach(LOG::warn);
+        NodeProcess.checkData(config).forEach(LOG::warn);
         CheckpointTrial trial = CheckpointTrial.start(config.data());
         try (NodeProcess process = NodeProcess.start(config, resort)) {
             Runtime.getRuntime().addShutdownHook(new Thread(resort.before(process::close), "vatline-stop"));

@@ -1,5 +1,7 @@
 package dev.vatline.node;
 
+import dev.vatline.node.migration.FolderCheck;
+import dev.vatline.node.backup.Restore;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
@@ -136,6 +138,13 @@ public final class NodeProcess implements AutoCloseable {
             folder.close();
             throw e;
         }
+    }
+
+    /** Throws if the node must not start on its data folder, and otherwise gives what an operator should know. It changes nothing. */
+    public static List<String> checkData(NodeConfig config) {
+        DataFolder.requireFit(config.data(), config.founding().identity(), config.name());
+        Restore.requireFinished(config.data());
+        return FolderCheck.require(config.data(), config.founding());
     }
 
     /** Locks a node's data folder, which must be new or its own. */

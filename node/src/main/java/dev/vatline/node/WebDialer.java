@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class WebDialer implements Dialer {
     private final Node node;
     private final NodeConfig config;
+    private final Tls tls;
     private final Loop firstLoop;
     private @Nullable Dialer network;
 
-    WebDialer(Node node, NodeConfig config, Loop firstLoop) {
+    WebDialer(Node node, NodeConfig config, Tls tls, Loop firstLoop) {
+        this.tls = tls;
         this.node = node;
         this.config = config;
         this.firstLoop = firstLoop;
@@ -34,8 +36,7 @@ final class WebDialer implements Dialer {
 
     private synchronized Dialer network() {
         if (network == null) {
-
-            network = new NettyNetwork(Tls.forClient(config.tls().authority()), NodeProcess.injection(config));
+            network = new NettyNetwork(tls.asClient(), NodeProcess.injection(config));
         }
         return network;
     }

@@ -70,7 +70,7 @@ public final class WebPort implements AutoCloseable {
                 exporter,
                 config,
                 web,
-                new WebDialer(node, config, loop),
+                new WebDialer(node, config, certificates.tls, loop),
                 mostPacketBytes,
                 certificates.forWeb(),
                 certificates::expiries);

@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.node.NodeProcess;
 import dev.vatline.node.NodeMain;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.config.ConfigFile;
@@ -33,7 +34,7 @@ public final class NodeCommand implements Callable<Integer> {
             config.readTls();
             checkWebFiles(config);
             describe(config);
-            FolderCheck.require(config.data(), config.founding()).forEach(System.out::println);
+            NodeProcess.checkData(config).forEach(System.out::println);
         } else {
             NodeMain.run(config);
         }

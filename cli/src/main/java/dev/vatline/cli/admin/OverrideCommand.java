@@ -1,5 +1,12 @@
 package dev.vatline.cli.admin;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.Map;
+import java.time.Duration;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
@@ -25,6 +32,13 @@ import picocli.CommandLine.Parameters;
                     + " node had saved is lost. If its disk is intact, nothing is."
         })
 public final class OverrideCommand implements Callable<Integer> {
+    private static final Duration RESUMING = Duration.ofSeconds(20);
+
+    /** See {@link Operator#await}. */
+    interface StatusWait {
+        AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) throws InterruptedException;
+    }
+
     @Parameters(
             arity = "1..*",
             paramLabel = "KERNEL",
@@ -44,11 +58,36 @@ public final class OverrideCommand implements Callable<Integer> {
             throw new IllegalArgumentException("if the waiting replica's disk is old or empty, this loses saved calls."
                     + " Read `vatline override --help`, and then add --accept-risk");
         }
-        for (int group : numbers) {
-            operator.ask(new AdminRequest.OverrideGate(group), AdminReply.Done.class);
-            System.out.println("No longer waiting: " + Charter.show(group) + ".");
-        }
+        override(numbers, request -> operator.client().ask(request).join(), operator::await, System.out::println);
         return 0;
+    }
+
+    /** Tries every group, and throws unless all of them then serve. */
+    static void override(List<Integer> groups, Function<AdminRequest, AdminReply> ask, StatusWait status, Consumer<String> out)
+            throws InterruptedException {
+        Map<Integer, String> refusals = new HashMap<>();
+        for (int group : groups) {
+            try {
+                ask.apply(new AdminRequest.OverrideGate(group)).expect(AdminReply.Done.class);
+            } catch (IllegalStateException refused) {
+                refusals.put(group, String.valueOf(refused.getMessage()));
+            }
+        }
+        Health health = new Health(status.await(
+                reports -> groups.stream().allMatch(group -> refusals.containsKey(group) || new Health(reports).lead(group) != null),
+                RESUMING));
+        List<String> failures = new ArrayList<>();
+        for (int group : groups) {
+            if (health.lead(group) != null) {
+                out.accept((refusals.containsKey(group) ? "Already serving: " : "No longer waiting: ") + Charter.show(group) + ".");
+            } else {
+                failures.add(Charter.show(group) + " is not serving: "
+                        + refusals.getOrDefault(group, "it was overridden, and `vatline status` says what it waits for now"));
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new IllegalStateException(String.join("; ", failures));
+        }
     }
 
     private static int number(String group) {

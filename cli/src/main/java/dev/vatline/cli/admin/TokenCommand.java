@@ -1,5 +1,8 @@
 package dev.vatline.cli.admin;
 
+import java.util.Optional;
+import dev.vatline.node.audit.KeeperEntries;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
@@ -212,29 +215,24 @@ public final class TokenCommand {
             description = "Revoke a token, and close its connections. Exits with 1 if a node has not confirmed that.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin Operator operator) throws InterruptedException {
         String ownDigest = Tokens.digest(operator.cluster.operatorOptions().token());
-        String risk = "";
-        Token token = operator.charter().tokens().stream()
-                .filter(known -> known.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("there is no token named " + name));
-        if (token.digest().equals(ownDigest)) {
-            throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
-                    + " that can administer, which also shows that the other works");
-        }
-        try {
-            operator.amend(new Amendment.Revoke(name));
-        } catch (IllegalStateException unconfirmed) {
-            if (operator.charter().tokens().contains(token)) {
-                throw unconfirmed;
-            }
-            risk = ". If the nodes that know are lost first, the revocation is lost with them";
-        }
+        Charter before = operator.charter();
+        Optional<Token> listed = before.tokens().stream().filter(known -> known.name().equals(name)).findFirst();
+        String risk = listed.isEmpty() || removeFromMap(listed.get(), ownDigest, operator)
+                ? ""
+                : ". If the nodes that know are lost first, the revocation is lost with them";
         long version = operator.charter().version();
         AdminReply.Reports last =
                 operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
-        List<String> unaware = new Denier(operator.client(), last.map(), new Denial(token.digest(), ownDigest))
-                .tell(last.nodesBehind(version))
-                .join();
+        List<String> behind = last.nodesBehind(version);
+        List<String> digests = listed.map(token -> List.of(token.digest()))
+                .orElseGet(() -> Denier.findDigests(operator.client(), last.map(), behind, name).join());
+        if (digests.isEmpty() && !KeeperEntries.listsRevocation(before.changes(), name)) {
+            throw new IllegalArgumentException("there is no token named " + name);
+        }
+        List<String> unaware = digests.isEmpty() ? behind : digests.stream()
+                .flatMap(digest -> new Denier(operator.client(), last.map(), new Denial(digest, ownDigest)).tell(behind).join().stream())
+                .distinct()
+                .toList();
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
@@ -243,13 +241,35 @@ public final class TokenCommand {
         System.out.println("Revoked the token " + name + " on every node.");
     }
 
-    /** A failure deletes the secret, unless the map shows that the token was made all the same. */
+    /** Returns whether that is confirmed. It is in force either way. */
+    private static boolean removeFromMap(Token token, String ownDigest, Operator operator) {
+        if (token.digest().equals(ownDigest)) {
+            throw new IllegalArgumentException(token.name() + " is the token that this command uses. Revoke it with another"
+                    + " that can administer, which also shows that the other works");
+        }
+        try {
+            operator.amend(new Amendment.Revoke(token.name()));
+            return true;
+        } catch (IllegalStateException unconfirmed) {
+            if (operator.charter().tokens().contains(token)) {
+                throw unconfirmed;
+            }
+            return false;
+        }
+    }
+
+    /** A failure deletes the secret, unless the token may have been made all the same. */
     static void issue(Token token, Path file, Consumer<Amendment> amend, Supplier<AdminReply> readMap)
             throws IOException {
         try {
             amend.accept(new Amendment.Issue(token));
         } catch (IllegalStateException failure) {
-            if (readMap.get() instanceof AdminReply.Chartered chartered
+            AdminReply map = readMap.get();
+            if (map instanceof AdminReply.Unavailable) {
+                throw new IllegalStateException("the token " + token.name() + " may exist, so its secret stays in " + file
+                        + ". Delete that if `vatline token list` lacks it: " + failure.getMessage());
+            }
+            if (map instanceof AdminReply.Chartered chartered
                     && chartered.charter().tokens().contains(token)) {
                 throw new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
                         + ", but it is not confirmed: " + failure.getMessage());

@@ -44,6 +44,17 @@ class TokenCommandTest {
         assertThat(file).doesNotExist();
     }
 
+    @Test
+    void itIsKeptIfTheMapCannotSayWhetherTheTokenWasMade() {
+        Consumer<Amendment> unanswered = _ -> {
+            throw failure;
+        };
+
+        assertThatThrownBy(() -> TokenCommand.issue(TOKEN, file, unanswered, () -> new AdminReply.Unavailable("no leader")))
+                .hasMessageContaining("the token new may exist");
+        assertThat(file).hasContent("a secret");
+    }
+
     /** Asks for {@link #TOKEN} and gets no answer, while the map makes {@code made}. */
     private void issueUnanswered(Token made) throws IOException {
         Consumer<Amendment> unanswered = _ -> {

@@ -1,5 +1,7 @@
 package dev.vatline.node.admin;
 
+import java.util.stream.Stream;
+import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Denial;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -13,6 +15,21 @@ import java.util.function.Function;
 
 /** Takes a denial to the nodes that have not heard of a revocation from the keepers. */
 public record Denier(AdminClient client, ClusterMap map, Denial denial) {
+    /** Dials some nodes, for the tokens that they still have under a name which the keepers have forgotten. */
+    public static CompletableFuture<List<String>> findDigests(AdminClient client, ClusterMap map, List<String> nodes, String name) {
+        List<CompletableFuture<AdminReply>> replies = map.members().stream()
+                .filter(node -> nodes.contains(node.name()))
+                .map(node -> client.startingAt(List.of(node.address())).ask(new AdminRequest.ListTokens(), Duration.ZERO))
+                .toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> replies.stream()
+                        .flatMap(reply -> reply.join() instanceof AdminReply.Tokens copy ? copy.tokens().stream() : Stream.empty())
+                        .filter(token -> token.name().equals(name))
+                        .map(Token::digest)
+                        .distinct()
+                        .toList());
+    }
+
     /** Dials each of them, and has one that answers in each region tell the rest. Completes with those that remain. */
     public CompletableFuture<List<String>> tell(List<String> unaware) {
         return ask(members(unaware), node -> List.of(node.name())).thenCompose(told -> {

@@ -64,6 +64,11 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         return new AuditEntry(timeMillis, who, words.get(0), words.get(1), words.get(2), AuditEntry.DONE);
     }
 
+    public static boolean listsRevocation(List<AuditEntry> entries, String token) {
+        List<String> words = describe(new Amendment.Revoke(token));
+        return entries.stream().anyMatch(entry -> words.equals(List.of(entry.action(), entry.subject(), entry.detail())));
+    }
+
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {
         List<Line> page = scan(new AuditRetention.Key(from.fromMillis(), from.fromNumber()), PAGE_ENTRIES);
         AuditRetention.Key last =

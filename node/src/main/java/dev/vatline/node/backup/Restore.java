@@ -30,6 +30,7 @@ import java.util.function.LongConsumer;
 /** Reads a backup, and fills the empty storage of a new cluster's nodes from it. It blocks. */
 public record Restore(Path folder, Manifest manifest) {
     private static final long MAX_MANIFEST_BYTES = 64 << 20;
+    private static final String UNFINISHED_FILE = "restoring";
 
     /** Reads only the manifest. */
     public static Restore open(Path folder) {
@@ -108,7 +109,7 @@ public record Restore(Path folder, Manifest manifest) {
         if (!storage.groups().isEmpty()) {
             throw new BackupException("the data folder of " + node + " is not empty");
         }
-        RestoreMarks.mark(storage, salt);
+        storage.save(UNFINISHED_FILE, new byte[0]);
         for (int kernel : kernelsOf(founding, node)) {
             try (Seed seed = new Seed(storage, kernel)) {
                 seed.add(Restored.row(manifest.started().toEpochMilli()));
@@ -123,6 +124,16 @@ public record Restore(Path folder, Manifest manifest) {
                 seed.add(MapLeader.restoredRow(founding, manifest.charter()));
                 seed.finish(keepers, salt);
             }
+        }
+        RestoreMarks.mark(storage, salt);
+        storage.disk().delete(UNFINISHED_FILE);
+        storage.disk().sync();
+    }
+
+    /** Throws if a data folder is half filled. Peers that had met it would refuse the one that replaces it. */
+    public static void requireFinished(Path data) {
+        if (Files.exists(data.resolve(UNFINISHED_FILE))) {
+            throw new BackupException("the restore of " + data + " has not finished. If it was interrupted, delete that folder, and run `vatline restore` again");
         }
     }
 

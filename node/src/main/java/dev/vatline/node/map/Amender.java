@@ -203,8 +203,13 @@ final class Amender {
                         "%s was heard from moments ago. If it is running, add the new node and then drain it"
                                 .formatted(dead.name()));
             }
-            movableSeats(dead);
-            draft.put(dead.with(Standing.DRAINING));
+            if (find(name).isPresent()) {
+                // No node joins, so this is only a drain.
+                drain(dead);
+            } else {
+                movableSeats(dead);
+                draft.put(dead.with(Standing.DRAINING));
+            }
         }
         add(name, dead.region(), zone.isEmpty() ? dead.zone() : zone, address);
     }

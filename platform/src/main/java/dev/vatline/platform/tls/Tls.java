@@ -1,5 +1,8 @@
 package dev.vatline.platform.tls;
 
+import io.netty.handler.codec.DecoderException;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.buffer.ByteBuf;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.Precedence;
 import io.netty.buffer.ByteBufAllocator;
@@ -48,7 +51,7 @@ public final class Tls {
      */
     public record Summary(List<String> trusted, List<String> vouching, Instant authorityExpiry, Instant nodeExpiry) {}
 
-    private record OfNode(Credentials own, SslContext accepting, Summary summary) {}
+    private record OfNode(Credentials own, SslContext accepting, SslContext diallingAsClient, Summary summary) {}
 
     private record Contexts(
             TrustedAuthorities authorities,
@@ -60,8 +63,15 @@ public final class Tls {
     /** A node's open connections to other nodes, with the chain that each showed. */
     private final Map<Channel, List<X509Certificate>> peers = new ConcurrentHashMap<>();
 
+    private final boolean hidesCertificate;
+
     private Tls(List<Path> files, Supplier<Contexts> loader) {
-        contexts = new Reloaded<>(files, loader);
+        this(new Reloaded<>(files, loader), false);
+    }
+
+    private Tls(Reloaded<Contexts> contexts, boolean hidesCertificate) {
+        this.contexts = contexts;
+        this.hidesCertificate = hidesCertificate;
     }
 
     /** When the first of a file's certificates stops being valid. */
@@ -124,7 +134,36 @@ public final class Tls {
         SslContext accepting =
                 build(SslContextBuilder.forServer(own.key(), own.chain()).clientAuth(ClientAuth.OPTIONAL), authorities);
         SslContext dialling = build(SslContextBuilder.forClient().keyManager(own.key(), own.chain()), authorities);
-        return new Contexts(authorities, dialling, new OfNode(own, accepting, summary));
+        try {
+            tryHandshake(dialling, accepting);
+        } catch (DecoderException failure) {
+            throw new IllegalArgumentException(
+                    "%s fails a handshake. Its key must be RSA, or EC on P-256 or P-384: %s".formatted(certificateFile, failure.getMessage()),
+                    failure);
+        }
+        return new Contexts(authorities, dialling, new OfNode(own, accepting, build(SslContextBuilder.forClient(), authorities), summary));
+    }
+
+    /** Shakes hands in memory. The JDK takes keys that the library which does that cannot use. */
+    static void tryHandshake(SslContext dialling, SslContext accepting) throws DecoderException {
+        var server = new EmbeddedChannel(accepting.newHandler(ByteBufAllocator.DEFAULT));
+        var client = new EmbeddedChannel(dialling.newHandler(ByteBufAllocator.DEFAULT));
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                server.writeInbound(client.<ByteBuf>readOutbound());
+                while (!server.outboundMessages().isEmpty()) {
+                    client.writeInbound(server.<ByteBuf>readOutbound());
+                }
+            }
+        } finally {
+            client.finishAndReleaseAll();
+            server.finishAndReleaseAll();
+        }
+    }
+
+    /** For the clients in a node's own process. They trust what the node does at the time, and show no certificate. */
+    public Tls asClient() {
+        return new Tls(contexts, true);
     }
 
     /** Takes up files that have changed, for new connections. Those that rest on an authority which has gone are closed. Blocks. */
@@ -165,7 +204,7 @@ public final class Tls {
         if (contexts.get().node == null) {
             contexts.refresh();
         }
-        SslHandler handler = handler(Contexts::dialling, allocator);
+        SslHandler handler = handler(loaded -> hidesCertificate ? ofNode(loaded).diallingAsClient : loaded.dialling, allocator);
         if (precedence != Precedence.CLIENT) {
             SSLParameters parameters = handler.engine().getSSLParameters();
             parameters.setServerNames(List.of(new SNIHostName(serverName(precedence))));
@@ -214,7 +253,7 @@ public final class Tls {
     }
 
     private void track(Channel channel, List<X509Certificate> chain, Contexts used) {
-        if (!chain.isEmpty() && used.node != null) {
+        if (!chain.isEmpty() && used.node != null && !hidesCertificate) {
             peers.put(channel, chain);
             channel.closeFuture().addListener(_ -> peers.remove(channel));
             if (!used.equals(contexts.get())) {

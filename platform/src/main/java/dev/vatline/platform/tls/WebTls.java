@@ -22,20 +22,10 @@ public final class WebTls {
         SslContext context = context(certificateFile, keyFile);
         PrivateFiles.requirePrivate(keyFile);
         try {
-            var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
-            var client = new EmbeddedChannel(SslContextBuilder.forClient()
+            Tls.tryHandshake(SslContextBuilder.forClient()
                     .trustManager(certificateFile.toFile())
                     .endpointIdentificationAlgorithm(null)
-                    .build()
-                    .newHandler(ByteBufAllocator.DEFAULT));
-            while (!client.outboundMessages().isEmpty()) {
-                server.writeInbound(client.<ByteBuf>readOutbound());
-                while (!server.outboundMessages().isEmpty()) {
-                    client.writeInbound(server.<ByteBuf>readOutbound());
-                }
-            }
-            client.finishAndReleaseAll();
-            server.finishAndReleaseAll();
+                    .build(), context);
             return context;
         } catch (SSLException | DecoderException failure) {
             throw new IllegalArgumentException(

@@ -89,9 +89,36 @@ class RotationTest extends TwoNodes {
         assertThat(arrival().connection().hasLikeCertificate()).isFalse();
     }
 
+    @Test
+    void aRenewalWithAKeyThatNoHandshakeCanUseLocksNobodyOut() throws Exception {
+        listen(collecting());
+        issue("bob", "ec -pkeyopt ec_paramgen_curve:P-521", "/CN=bob", " -CA authority.pem -CAkey authority.key");
+
+        bob.refresh();
+
+        assertThat(bob.problem()).contains("fails a handshake");
+        assertBothConnect();
+    }
+
+    @Test
+    void aNodesOwnClientsKeepTheAuthorityThatTheNodeKeeps() throws Exception {
+        listen(collecting());
+        Authority.create(folder.resolve("next"), Instant.now());
+        install("next/authority.pem");
+        assertThat(ann.problem()).isNotEmpty();
+
+        dial(ann.asClient());
+
+        assertThat(arrival().connection().peer()).isEqualTo(new Peer.Client());
+    }
+
     private void issue(String name, String subject, String issuer) throws Exception {
-        String command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout %1$s.key -out %1$s.pem -subj %2$s%3$s"
-                .formatted(name, subject, issuer);
+        issue(name, "rsa:2048", subject, issuer);
+    }
+
+    private void issue(String name, String key, String subject, String issuer) throws Exception {
+        String command = "openssl req -x509 -newkey %4$s -nodes -keyout %1$s.key -out %1$s.pem -subj %2$s%3$s"
+                .formatted(name, subject, issuer, key);
         Process openssl = new ProcessBuilder(command.split(" ", -1))
                 .directory(folder.toFile())
                 .redirectErrorStream(true)

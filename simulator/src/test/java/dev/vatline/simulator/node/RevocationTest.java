@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.Tuning;
@@ -202,6 +203,51 @@ class RevocationTest {
     @Test
     void aRevocationWhoseAnswerWasLostCanBeAskedForAgain() {
         assertThat(revoke()).isEqualTo(revoke());
+    }
+
+    @Test
+    void aRepeatedRevocationFindsTheTokenInTheRegionThatMissedIt() {
+        cutOffTheWest();
+        long version = revoke();
+        AdminReply.Reports status = operator.status();
+
+        assertThat(world.await(Denier.findDigests(world.operator("east"), status.map(), status.nodesBehind(version), "leaked")))
+                .containsExactly(LEAKED.digest());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRegionThatNobodyCanTellStopsTakingIt() {
+        cutOffTheWest();
+        revoke();
+        world.run(Duration.ofMinutes(5));
+
+        assertThat(Probe.client(world, stray, SECRET).send(new ToNode.Attach(5).encode()).last()).isInstanceOf(FromNode.Refused.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aNodeThatStaysCutOffTakesNoOperatorsRequestWithIt() {
+        cutOff(_ -> true);
+        revoke();
+        world.run(Duration.ofSeconds(70));
+
+        assertThat(askStray(new AdminRequest.Status())).isNotInstanceOf(AdminReply.Reports.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itCanBeRevokedWhileTheMapHasNoLeader() {
+        keepers.subList(0, 2).forEach(name -> world.node(name).crash());
+
+        operator.ask(new AdminRequest.Amend(new Amendment.Revoke(LEAKED.name())));
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(thief.isClosed()).isTrue();
+    }
+
+    private void cutOffTheWest() {
+        world.network().partition(hosts(name -> name.startsWith("west")), hosts(name -> !name.startsWith("west")));
     }
 
     private AdminReply askStray(AdminRequest request) {

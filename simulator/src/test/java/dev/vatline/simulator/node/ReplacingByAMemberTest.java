@@ -1,0 +1,30 @@
+package dev.vatline.simulator.node;
+
+import java.time.Duration;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.simulator.World;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class ReplacingByAMemberTest {
+    @Test
+    void itIsRefusedWhereADrainWouldBe() {
+        World world = World.plan().regions("east").start();
+        Operator operator = new Operator(world, "east");
+        world.node("east-2").crash();
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Replace("east-2", "east-1", Host.addressOf("east-1")))))
+                .isInstanceOf(AdminReply.Refused.class);
+
+        world.startNode("east-3", "east");
+        operator.amend(new Amendment.Add("east-3", "east", Host.addressOf("east-3")));
+        world.run(Duration.ofSeconds(5));
+        operator.amend(new Amendment.Replace("east-2", "east-3", Host.addressOf("east-3")));
+        operator.awaitMap(map -> map.hasRemoved("east-2"));
+    }
+}
