@@ -459,7 +459,8 @@ public final class Node implements Acceptor {
         @Override
         public KernelDriver startKernel(
                 int id, Leadership leadership, Loop loop, KernelDriver.Outlet outlet, Recorder recorder) {
-            if (self.charter().restoredKernels() > 0 && Restored.isBlank(leadership.rows())) {
+            // The old cluster, or a lost version of the map, may have had another kernel of this number.
+            if ((self.isRestored() || self.charter().hasSkipped()) && Restored.isBlank(leadership.rows())) {
                 Rows.Row skip = Restored.rowForNewKernel(time.nowMillis(loop));
                 leadership.rows().put(skip.key(), skip.value());
             }

@@ -113,7 +113,6 @@ class LostMapVersionsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aKernelThatTakesTheNumberOfALostOneRepeatsNoneOfItsIds() {
         start(Loss.THE_ONLY_ONE_OLD);
         SimulatedNode forgotten = add("west-3");
