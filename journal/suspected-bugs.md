@@ -2,19 +2,12 @@
 
 Each was found by reading, or seen once and not explained. None has a test. Those that have one are the [known issues](../docs/known-issues.md).
 
-## Security
-
-| Where | What |
-|---|---|
-| Handshakes | A flood of them from strangers delays all new connections. |
-
 ## Could stop, wait or leak
 
 | Where | What |
 |---|---|
 | Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
 | Upgrades | A cluster that went from the second release to the third while a moved vat had a backlog [may still count it](bugs/backlog-left-behind-by-a-move.md). |
-| `abandon` | With 500,000 open promises the command needs a heap of 1.5 GiB, and says so. |
 | Logs | The soak [fails its check of the whole disk](soak.md), at 12 to 14% where 10 is allowed. No log passed 65 MiB and no segment outlived 20 minutes, but no longer run has shown that their total levels off. |
 | Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
 | Scale | Chains that stayed slow on 24 nodes were not run again. On 600, [some stay slow after a cut](six-hundred-machines.md#a-region-cut-off-for-30-s) and were not traced, the balancer copies needlessly, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. Of 600 more on starved cores, the worst took 13.4. |
@@ -23,7 +16,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| `status` | After a second failure, it says that a waiting replica "has restarted" even if its node never did. The node that it waits for is named rightly. |
 | `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Probably the kernel with the vat's name had none, and the time ran out meanwhile. |
 
 ## Settled

@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** A change that the map already has is answered as in force but unconfirmed. After a failure the command reads the map, and keeps the secret if the token is there.
 
-**Cost.** Against a cluster that does not answer, the command fails ten seconds later. It then still deletes the secret, so a token that turns out to exist must be revoked.
+**Cost.** Against a cluster that does not answer, the command fails ten seconds later. It then [still deleted the secret](unanswered-token-lost-its-secret.md).
 
 **Tests.** `TokenCommandTest`, and `MapInTwoRegionsTest.noChangeIsConfirmedWhileTheSecondRegionIsCutOff`.

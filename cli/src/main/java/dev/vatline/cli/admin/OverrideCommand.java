@@ -52,7 +52,7 @@ public final class OverrideCommand implements Callable<Integer> {
     private Operator operator = new Operator();
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         List<Integer> numbers = groups.stream().map(OverrideCommand::number).toList();
         if (!acceptsRisk) {
             throw new IllegalArgumentException("if the waiting replica's disk is old or empty, this loses saved calls."

@@ -34,6 +34,9 @@ public final class Health {
     /** More of one trouble than this share a line, so that a lost region does not bury everything else. */
     private static final int MOST_NAMED = 5;
 
+    /** What a replica says of itself while it waits in its rejoin check. */
+    private static final String RESTARTED = "has restarted";
+
     private final AdminReply.Reports reports;
     private final ClusterMap map;
     private final Map<Integer, NodeReport> byNode = new HashMap<>();
@@ -467,7 +470,8 @@ public final class Health {
             return "has not started";
         }
         if (replica.role() == Role.WAITING && !replica.awaited().isEmpty()) {
-            String waiting = (replica.term() == 0 ? "has no data yet" : "has restarted") + ", and waits to hear from "
+            String doubt = replica.problem().contains(RESTARTED) ? RESTARTED : "cannot elect a leader";
+            String waiting = (replica.term() == 0 ? "has no data yet" : doubt) + ", and waits to hear from "
                     + names(replica.awaited());
             return lead != null ? waiting : waiting + ". If that node is gone for good, see `vatline override --help`";
         }

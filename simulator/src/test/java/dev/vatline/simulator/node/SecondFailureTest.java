@@ -134,6 +134,19 @@ class SecondFailureTest {
         assertThat(new Operator(world, "south").health().problems()).noneMatch(problem -> problem.contains("map"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1", "0, 1", "1, 0"})
+    void statusDoesNotSayThatANodeWhichStayedUpHasRestarted(int away, int lost) {
+        start(World.plan().regions("east"));
+        world.node("east-" + away).pause();
+        world.run(Duration.ofSeconds(20));
+        world.node("east-" + lost).destroy();
+        world.node("east-" + away).resume();
+        world.run(A_WHILE);
+
+        assertThat(new Operator(world, "east").health().problems()).isNotEmpty().noneMatch(problem -> problem.contains("has restarted"));
+    }
+
     private void restartEarlyInAPause() {
         start(World.plan().regions("east"));
         world.node("east-2").pause();
