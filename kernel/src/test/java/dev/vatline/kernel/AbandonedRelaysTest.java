@@ -11,6 +11,7 @@ import dev.vatline.wire.Act;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bob's first call to Cy takes a detour through a kernel that is then abandoned, and is held up beyond it. */
 class AbandonedRelaysTest {
@@ -167,6 +168,22 @@ class AbandonedRelaysTest {
         abandon();
 
         assertNothingOvertakes(cy);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRenewalMendsItsReferenceWhileTheCallIsUnderWay() {
+        keepAfterUse(true);
+        long cy = cy(RELAY, LOST);
+        callByTheOldWay(cy, cy, LOST, RELAY);
+        abandonAndRepair(false);
+
+        client.ask(bob, "use 1", cy);
+        script.rig.clock.runFor(HELD_MILLIS);
+        repair(false);
+        pause();
+
+        assertThat(script.seen).containsExactly("m 0", "m 1");
     }
 
     private void keepAfterUse(boolean renewsFirst) {

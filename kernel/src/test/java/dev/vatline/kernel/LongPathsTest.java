@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each round of a loop resolves its promise to the next round's, and the programs hold only the newest. */
 class LongPathsTest {
@@ -215,6 +216,40 @@ class LongPathsTest {
 
         assertThat(outcomes).containsExactly(new Outcome.Failure(Outcome.Certainty.NOT_RUN, "Nobody", "", ""));
         script.finish();
+    }
+
+    @Test
+    void aLongPathThatNobodyHoldsGivesItsValueLater() {
+        assertLongPathResolvesAfter(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itDoesSoAfterALossHasBeenRepaired() {
+        assertLongPathResolvesAfter(() ->
+                script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true))));
+    }
+
+    /** All of the path's promises are made before the interlude, and joined after it. */
+    private void assertLongPathResolvesAfter(Runnable interlude) {
+        Act.MakePromise start = client.makePromise();
+        script.on("again", play -> {
+            Act.MakePromise next = play.makePromise();
+            play.await(
+                    play.argument(1),
+                    value("join", play.argument(0), play.number() > 0 ? next.promise() : play.self()));
+            if (play.number() > 0) {
+                play.tell(play.self(), "again " + (play.number() - 1), next.resolver(), play.argument(1));
+            }
+        });
+        script.on("join", play -> play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(play.argument(1)))));
+        Act.MakePromise first = client.makePromise();
+        client.tell(ann, "again " + ROUNDS, first.resolver(), start.promise());
+        script.settle();
+        interlude.run();
+        client.tell(ann, "join", start.resolver(), ann);
+
+        assertThat(client.await(first.promise())).isEqualTo(new Outcome.Reference(ann));
     }
 
     private void assertEndsAtAnn(long result) {

@@ -1,7 +1,5 @@
 package dev.vatline.log;
 
-import java.util.Objects;
-import java.nio.file.LinkOption;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.Injection;
@@ -11,10 +9,12 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -68,7 +68,8 @@ public final class DataFolder implements AutoCloseable {
             nearest = Objects.requireNonNull(nearest.getParent());
         }
         if (!Files.isDirectory(nearest) || !Files.isWritable(nearest)) {
-            throw new IllegalStateException("cannot use the data folder " + path + ": " + nearest + " is not a folder that can be written");
+            throw new IllegalStateException(
+                    "cannot use the data folder " + path + ": " + nearest + " is not a folder that can be written");
         }
         byte[] mark = Files.exists(path) ? load(path, OWNER_FILE) : null;
         if (mark != null) {

@@ -4,7 +4,6 @@ import dev.vatline.log.CheckpointTrial;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
-import dev.vatline.node.migration.FolderCheck;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,13 +1,13 @@
 package dev.vatline.node;
 
-import dev.vatline.node.migration.FolderCheck;
-import dev.vatline.node.backup.Restore;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
 import dev.vatline.node.load.Cpu;
+import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.telemetry.Usage;

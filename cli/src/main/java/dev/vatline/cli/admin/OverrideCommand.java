@@ -1,18 +1,18 @@
 package dev.vatline.cli.admin;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
-import java.time.Duration;
-import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Charter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,7 +63,8 @@ public final class OverrideCommand implements Callable<Integer> {
     }
 
     /** Tries every group, and throws unless all of them then serve. */
-    static void override(List<Integer> groups, Function<AdminRequest, AdminReply> ask, StatusWait status, Consumer<String> out)
+    static void override(
+            List<Integer> groups, Function<AdminRequest, AdminReply> ask, StatusWait status, Consumer<String> out)
             throws InterruptedException {
         Map<Integer, String> refusals = new HashMap<>();
         for (int group : groups) {
@@ -74,15 +75,18 @@ public final class OverrideCommand implements Callable<Integer> {
             }
         }
         Health health = new Health(status.await(
-                reports -> groups.stream().allMatch(group -> refusals.containsKey(group) || new Health(reports).lead(group) != null),
+                reports -> groups.stream()
+                        .allMatch(group -> refusals.containsKey(group) || new Health(reports).lead(group) != null),
                 RESUMING));
         List<String> failures = new ArrayList<>();
         for (int group : groups) {
             if (health.lead(group) != null) {
-                out.accept((refusals.containsKey(group) ? "Already serving: " : "No longer waiting: ") + Charter.show(group) + ".");
+                out.accept((refusals.containsKey(group) ? "Already serving: " : "No longer waiting: ")
+                        + Charter.show(group) + ".");
             } else {
                 failures.add(Charter.show(group) + " is not serving: "
-                        + refusals.getOrDefault(group, "it was overridden, and `vatline status` says what it waits for now"));
+                        + refusals.getOrDefault(
+                                group, "it was overridden, and `vatline status` says what it waits for now"));
             }
         }
         if (!failures.isEmpty()) {

@@ -1,8 +1,5 @@
 package dev.vatline.cli.admin;
 
-import java.util.Optional;
-import dev.vatline.node.audit.KeeperEntries;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
@@ -12,7 +9,9 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Denier;
+import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.Times;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.runtime.Grant;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -216,7 +216,9 @@ public final class TokenCommand {
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin Operator operator) throws InterruptedException {
         String ownDigest = Tokens.digest(operator.cluster.operatorOptions().token());
         Charter before = operator.charter();
-        Optional<Token> listed = before.tokens().stream().filter(known -> known.name().equals(name)).findFirst();
+        Optional<Token> listed = before.tokens().stream()
+                .filter(known -> known.name().equals(name))
+                .findFirst();
         String risk = listed.isEmpty() || removeFromMap(listed.get(), ownDigest, operator)
                 ? ""
                 : ". If the nodes that know are lost first, the revocation is lost with them";
@@ -225,14 +227,18 @@ public final class TokenCommand {
                 operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
         List<String> behind = last.nodesBehind(version);
         List<String> digests = listed.map(token -> List.of(token.digest()))
-                .orElseGet(() -> Denier.findDigests(operator.client(), last.map(), behind, name).join());
+                .orElseGet(() -> Denier.findDigests(operator.client(), last.map(), behind, name)
+                        .join());
         if (digests.isEmpty() && !KeeperEntries.listsRevocation(before.changes(), name)) {
             throw new IllegalArgumentException("there is no token named " + name);
         }
-        List<String> unaware = digests.isEmpty() ? behind : digests.stream()
-                .flatMap(digest -> new Denier(operator.client(), last.map(), new Denial(digest, ownDigest)).tell(behind).join().stream())
-                .distinct()
-                .toList();
+        List<String> unaware = digests.isEmpty()
+                ? behind
+                : digests.stream()
+                        .flatMap(digest -> new Denier(operator.client(), last.map(), new Denial(digest, ownDigest))
+                                .tell(behind).join().stream())
+                        .distinct()
+                        .toList();
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
@@ -244,8 +250,9 @@ public final class TokenCommand {
     /** Returns whether that is confirmed. It is in force either way. */
     private static boolean removeFromMap(Token token, String ownDigest, Operator operator) {
         if (token.digest().equals(ownDigest)) {
-            throw new IllegalArgumentException(token.name() + " is the token that this command uses. Revoke it with another"
-                    + " that can administer, which also shows that the other works");
+            throw new IllegalArgumentException(
+                    token.name() + " is the token that this command uses. Revoke it with another"
+                            + " that can administer, which also shows that the other works");
         }
         try {
             operator.amend(new Amendment.Revoke(token.name()));
@@ -266,8 +273,8 @@ public final class TokenCommand {
         } catch (IllegalStateException failure) {
             AdminReply map = readMap.get();
             if (map instanceof AdminReply.Unavailable) {
-                throw new IllegalStateException("the token " + token.name() + " may exist, so its secret stays in " + file
-                        + ". Delete that if `vatline token list` lacks it: " + failure.getMessage());
+                throw new IllegalStateException("the token " + token.name() + " may exist, so its secret stays in "
+                        + file + ". Delete that if `vatline token list` lacks it: " + failure.getMessage());
             }
             if (map instanceof AdminReply.Chartered chartered
                     && chartered.charter().tokens().contains(token)) {

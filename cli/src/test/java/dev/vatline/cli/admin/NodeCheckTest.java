@@ -1,23 +1,24 @@
 package dev.vatline.cli.admin;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.time.Instant;
-import picocli.CommandLine;
-import dev.vatline.node.access.Tokens;
-import dev.vatline.node.backup.Restore;
-import dev.vatline.node.backup.Backup;
-import dev.vatline.node.config.ConfigFile;
-import dev.vatline.node.NodeProcess;
-import dev.vatline.platform.tls.Authority;
-import org.junit.jupiter.api.io.TempDir;
-import dev.vatline.simulator.World;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.node.NodeProcess;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.platform.tls.Authority;
+import dev.vatline.simulator.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** The folders that {@code node --check} and a node's start both refuse. */
 class NodeCheckTest {
@@ -52,9 +53,10 @@ class NodeCheckTest {
         Backup.take(world.operator("east"), world::await, folder.resolve("backup"), 1, world.now(), (_, _, _) -> {});
         Restore backup = Restore.open(folder.resolve("backup"));
         try (var data = NodeProcess.openData(ConfigFile.read(configure("data", 1)))) {
-            assertThatThrownBy(() -> backup.fill(data.storage(), world.node("east-0").charter(), "east-0", 1, _ -> {
-                        throw new IllegalStateException("killed");
-                    }))
+            assertThatThrownBy(() ->
+                            backup.fill(data.storage(), world.node("east-0").charter(), "east-0", 1, _ -> {
+                                throw new IllegalStateException("killed");
+                            }))
                     .hasMessage("killed");
         }
 
@@ -62,7 +64,9 @@ class NodeCheckTest {
     }
 
     private int check(String data, int kernels) throws IOException {
-        return CommandLine.populateCommand(new NodeCommand(), "--check", configure(data, kernels).toString()).call();
+        return CommandLine.populateCommand(
+                        new NodeCommand(), "--check", configure(data, kernels).toString())
+                .call();
     }
 
     private Path configure(String data, int kernels) throws IOException {
@@ -76,6 +80,7 @@ class NodeCheckTest {
                 kernels_per_node = %d
                 nodes = [{ name = "ann", region = "eu", address = "127.0.0.1:7400" }]
                 %s
-                """.formatted(data, kernels, TokenCommand.setting(Tokens.digest("secret"))));
+                """.formatted(
+                        data, kernels, TokenCommand.setting(Tokens.digest("secret"))));
     }
 }

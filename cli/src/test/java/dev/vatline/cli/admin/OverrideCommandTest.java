@@ -1,18 +1,19 @@
 package dev.vatline.cli.admin;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
-import dev.vatline.node.admin.AdminRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** One node of three is lost, and the others have restarted. */
 class OverrideCommandTest {
@@ -33,19 +34,23 @@ class OverrideCommandTest {
 
         override(List.of(Charter.KEEPERS, 0, 1), this::ask);
 
-        assertThat(said).containsExactly("Already serving: the map.", "No longer waiting: kernel 0.", "No longer waiting: kernel 1.");
+        assertThat(said)
+                .containsExactly(
+                        "Already serving: the map.", "No longer waiting: kernel 0.", "No longer waiting: kernel 1.");
     }
 
     @Test
     void aRefusalIsReportedOnceTheRestHaveBeenTried() {
-        assertThatThrownBy(() -> override(List.of(7, Charter.KEEPERS), this::ask)).hasMessageContaining("there is no kernel 7");
+        assertThatThrownBy(() -> override(List.of(7, Charter.KEEPERS), this::ask))
+                .hasMessageContaining("there is no kernel 7");
 
         assertThat(said).containsExactly("No longer waiting: the map.");
     }
 
     @Test
     void oneThatChangesNothingIsNotCalledDone() {
-        assertThatThrownBy(() -> override(List.of(0), _ -> new AdminReply.Done())).hasMessageContaining("kernel 0 is not serving");
+        assertThatThrownBy(() -> override(List.of(0), _ -> new AdminReply.Done()))
+                .hasMessageContaining("kernel 0 is not serving");
 
         assertThat(said).isEmpty();
     }

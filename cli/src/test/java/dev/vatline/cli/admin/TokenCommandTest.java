@@ -50,7 +50,8 @@ class TokenCommandTest {
             throw failure;
         };
 
-        assertThatThrownBy(() -> TokenCommand.issue(TOKEN, file, unanswered, () -> new AdminReply.Unavailable("no leader")))
+        assertThatThrownBy(() ->
+                        TokenCommand.issue(TOKEN, file, unanswered, () -> new AdminReply.Unavailable("no leader")))
                 .hasMessageContaining("the token new may exist");
         assertThat(file).hasContent("a secret");
     }

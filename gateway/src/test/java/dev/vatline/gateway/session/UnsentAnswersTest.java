@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsentAnswersTest {
     private static final int LIMIT_BYTES = 64 << 20;
@@ -50,5 +51,18 @@ class UnsentAnswersTest {
 
         assertThat(reader.shouldHoldBack()).isFalse();
         assertThat(reader.hasRoomFor(ANSWER_BYTES)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void callersThatDoNotReadLeaveRoomForAnothersLargeAnswer() {
+        for (int token = 0; token < 12; token++) {
+            UnsentAnswers.Account session = answers.new Account();
+            if (session.hasRoomFor(ANSWER_BYTES)) {
+                session.add(ANSWER_BYTES);
+            }
+        }
+
+        assertThat(answers.new Account().hasRoomFor(256 << 10)).isTrue();
     }
 }

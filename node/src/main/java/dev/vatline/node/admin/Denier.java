@@ -1,8 +1,7 @@
 package dev.vatline.node.admin;
 
-import java.util.stream.Stream;
-import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Denial;
+import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.time.Duration;
@@ -12,18 +11,23 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Takes a denial to the nodes that have not heard of a revocation from the keepers. */
 public record Denier(AdminClient client, ClusterMap map, Denial denial) {
     /** Dials some nodes, for the tokens that they still have under a name which the keepers have forgotten. */
-    public static CompletableFuture<List<String>> findDigests(AdminClient client, ClusterMap map, List<String> nodes, String name) {
+    public static CompletableFuture<List<String>> findDigests(
+            AdminClient client, ClusterMap map, List<String> nodes, String name) {
         List<CompletableFuture<AdminReply>> replies = map.members().stream()
                 .filter(node -> nodes.contains(node.name()))
-                .map(node -> client.startingAt(List.of(node.address())).ask(new AdminRequest.ListTokens(), Duration.ZERO))
+                .map(node ->
+                        client.startingAt(List.of(node.address())).ask(new AdminRequest.ListTokens(), Duration.ZERO))
                 .toList();
         return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> replies.stream()
-                        .flatMap(reply -> reply.join() instanceof AdminReply.Tokens copy ? copy.tokens().stream() : Stream.empty())
+                        .flatMap(reply -> reply.join() instanceof AdminReply.Tokens copy
+                                ? copy.tokens().stream()
+                                : Stream.empty())
                         .filter(token -> token.name().equals(name))
                         .map(Token::digest)
                         .distinct()

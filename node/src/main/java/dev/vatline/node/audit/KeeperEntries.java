@@ -66,7 +66,8 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
 
     public static boolean listsRevocation(List<AuditEntry> entries, String token) {
         List<String> words = describe(new Amendment.Revoke(token));
-        return entries.stream().anyMatch(entry -> words.equals(List.of(entry.action(), entry.subject(), entry.detail())));
+        return entries.stream()
+                .anyMatch(entry -> words.equals(List.of(entry.action(), entry.subject(), entry.detail())));
     }
 
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {

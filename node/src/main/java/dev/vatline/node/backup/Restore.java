@@ -133,7 +133,8 @@ public record Restore(Path folder, Manifest manifest) {
     /** Throws if a data folder is half filled. Peers that had met it would refuse the one that replaces it. */
     public static void requireFinished(Path data) {
         if (Files.exists(data.resolve(UNFINISHED_FILE))) {
-            throw new BackupException("the restore of " + data + " has not finished. If it was interrupted, delete that folder, and run `vatline restore` again");
+            throw new BackupException("the restore of " + data
+                    + " has not finished. If it was interrupted, delete that folder, and run `vatline restore` again");
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.vatline.platform.tls;
 
-import io.netty.handler.codec.DecoderException;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.buffer.ByteBuf;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.Precedence;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -138,10 +138,14 @@ public final class Tls {
             tryHandshake(dialling, accepting);
         } catch (DecoderException failure) {
             throw new IllegalArgumentException(
-                    "%s fails a handshake. Its key must be RSA, or EC on P-256 or P-384: %s".formatted(certificateFile, failure.getMessage()),
+                    "%s fails a handshake. Its key must be RSA, or EC on P-256 or P-384: %s"
+                            .formatted(certificateFile, failure.getMessage()),
                     failure);
         }
-        return new Contexts(authorities, dialling, new OfNode(own, accepting, build(SslContextBuilder.forClient(), authorities), summary));
+        return new Contexts(
+                authorities,
+                dialling,
+                new OfNode(own, accepting, build(SslContextBuilder.forClient(), authorities), summary));
     }
 
     /** Shakes hands in memory. The JDK takes keys that the library which does that cannot use. */
@@ -204,7 +208,8 @@ public final class Tls {
         if (contexts.get().node == null) {
             contexts.refresh();
         }
-        SslHandler handler = handler(loaded -> hidesCertificate ? ofNode(loaded).diallingAsClient : loaded.dialling, allocator);
+        SslHandler handler =
+                handler(loaded -> hidesCertificate ? ofNode(loaded).diallingAsClient : loaded.dialling, allocator);
         if (precedence != Precedence.CLIENT) {
             SSLParameters parameters = handler.engine().getSSLParameters();
             parameters.setServerNames(List.of(new SNIHostName(serverName(precedence))));

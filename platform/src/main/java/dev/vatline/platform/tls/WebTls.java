@@ -1,9 +1,6 @@
 package dev.vatline.platform.tls;
 
 import dev.vatline.platform.PrivateFiles;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,10 +19,12 @@ public final class WebTls {
         SslContext context = context(certificateFile, keyFile);
         PrivateFiles.requirePrivate(keyFile);
         try {
-            Tls.tryHandshake(SslContextBuilder.forClient()
-                    .trustManager(certificateFile.toFile())
-                    .endpointIdentificationAlgorithm(null)
-                    .build(), context);
+            Tls.tryHandshake(
+                    SslContextBuilder.forClient()
+                            .trustManager(certificateFile.toFile())
+                            .endpointIdentificationAlgorithm(null)
+                            .build(),
+                    context);
             return context;
         } catch (SSLException | DecoderException failure) {
             throw new IllegalArgumentException(

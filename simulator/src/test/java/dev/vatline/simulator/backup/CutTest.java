@@ -1,6 +1,7 @@
 package dev.vatline.simulator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup that is taken among payments and faults either fails, or restores with all the money. */
 class CutTest {
@@ -191,6 +193,24 @@ class CutTest {
 
         assertThat(client.await(account.balance(), Duration.ofSeconds(4))).isZero();
         assertThat(ask.apply(Step.CONFIRM)).isInstanceOf(AdminReply.Refused.class);
+    }
+
+    /** In a large cluster, some leader changes during any long copy. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aBackupEndsThoughSomeLeaderChangesDuringEveryAttempt() {
+        World world = World.plan().regions("east").start();
+        Backup.Progress churn = (done, kernels, _) -> {
+            if (done < kernels) {
+                SimulatedNode leader = world.leaderOf(2);
+                leader.crash();
+                leader.restart();
+                world.run(Duration.ofSeconds(1));
+            }
+        };
+
+        assertThatCode(() -> Backup.take(world.operator("east"), world::await, folder, 1, world.now(), churn))
+                .doesNotThrowAnyException();
     }
 
     private static Client sessionOn(World world, int kernel) {

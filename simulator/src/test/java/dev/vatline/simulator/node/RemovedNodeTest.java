@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has been removed, and its machine still has its certificate and its address. */
 class RemovedNodeTest {
@@ -61,6 +62,40 @@ class RemovedNodeTest {
                 .isInstanceOf(FromNode.Welcome.class);
         assertThat(Probe.client(world, "east-0", shown.getFirst()).refusal().message())
                 .contains("not for this node");
+    }
+
+    /** So that machine could answer it falsely. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aClientThatStartsLaterDoesNotTakeItForAMember() {
+        remove();
+
+        world.clientProcess(
+                "teller", "east", _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, World.TOKEN));
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(senders).doesNotContain("teller");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itIsNotShownTheSecretOfAnEarlierReleasesToken() {
+        String secret = "a secret with no key";
+        remove();
+        List<String> shown = new ArrayList<>();
+        world.network().tap((Host from, Host to, byte[] packet) -> {
+            if (to == removed.host()
+                    && from.name().equals("teller")
+                    && ToNode.decode(packet) instanceof ToNode.Hello hello) {
+                shown.add(hello.token());
+            }
+        });
+
+        world.clientProcess(
+                "teller", "east", _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, secret));
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(shown).doesNotContain(secret);
     }
 
     private void remove() {

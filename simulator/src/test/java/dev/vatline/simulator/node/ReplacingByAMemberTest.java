@@ -1,14 +1,14 @@
 package dev.vatline.simulator.node;
 
-import java.time.Duration;
-import dev.vatline.simulator.network.Host;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.AdminReply;
-import dev.vatline.simulator.World;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class ReplacingByAMemberTest {
     @Test
@@ -18,7 +18,8 @@ class ReplacingByAMemberTest {
         world.node("east-2").crash();
         world.run(Duration.ofSeconds(15));
 
-        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Replace("east-2", "east-1", Host.addressOf("east-1")))))
+        assertThat(operator.ask(
+                        new AdminRequest.Amend(new Amendment.Replace("east-2", "east-1", Host.addressOf("east-1")))))
                 .isInstanceOf(AdminReply.Refused.class);
 
         world.startNode("east-3", "east");

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.Tuning;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token is revoked while one node, which is no keeper, cannot be told by the keepers. */
 class RevocationTest {
@@ -211,7 +211,8 @@ class RevocationTest {
         long version = revoke();
         AdminReply.Reports status = operator.status();
 
-        assertThat(world.await(Denier.findDigests(world.operator("east"), status.map(), status.nodesBehind(version), "leaked")))
+        assertThat(world.await(Denier.findDigests(
+                        world.operator("east"), status.map(), status.nodesBehind(version), "leaked")))
                 .containsExactly(LEAKED.digest());
     }
 
@@ -222,7 +223,10 @@ class RevocationTest {
         revoke();
         world.run(Duration.ofMinutes(5));
 
-        assertThat(Probe.client(world, stray, SECRET).send(new ToNode.Attach(5).encode()).last()).isInstanceOf(FromNode.Refused.class);
+        thief = Probe.client(world, stray, SECRET).send(new ToNode.Attach(5).encode());
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(thief.last()).isInstanceOf(FromNode.Refused.class);
     }
 
     @Test

@@ -144,7 +144,9 @@ class SecondFailureTest {
         world.node("east-" + away).resume();
         world.run(A_WHILE);
 
-        assertThat(new Operator(world, "east").health().problems()).isNotEmpty().noneMatch(problem -> problem.contains("has restarted"));
+        assertThat(new Operator(world, "east").health().problems())
+                .isNotEmpty()
+                .noneMatch(problem -> problem.contains("has restarted"));
     }
 
     private void restartEarlyInAPause() {

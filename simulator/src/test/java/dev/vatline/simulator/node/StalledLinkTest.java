@@ -9,6 +9,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledLinkTest {
     private final World world = World.plan()
@@ -37,5 +38,17 @@ class StalledLinkTest {
         cut.mend();
         client.await(counted);
         operator.awaitHealthy();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itDoesSoBeforeAnyCallWaits() {
+        world.network()
+                .partition(
+                        List.of(world.leaderOf(1).host()),
+                        List.of(world.leaderOf(4).host()));
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(operator.health().problems()).isNotEmpty();
     }
 }

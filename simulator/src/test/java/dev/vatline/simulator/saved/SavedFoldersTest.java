@@ -27,6 +27,7 @@ class SavedFoldersTest {
         "format-2-in-flight, 49dc3799e5452d0a1742e5a847f8725fdb9b20788c2524023441bf00cd18a12e",
         "format-3-ids, 6e0dcb1718c7c913d5e259d06f20c06f6fac2b7d2c50fef1cdb9f085a1e6bce9",
         "format-2-keys, 43b2d976e7fab678fa82130ef57109199106271f229957b45228dfa2e6a784c1",
+        "format-2-wide-references, dcf2fb9afeda50c0548ed8a41873a0e3966cb7ddfc951ba6a50307b94a8c3d3e",
         "format-3-programs, 219ac3251e7468742444d2fa9d5e145d5311b89ca9bd35e59464c3e835caccdd",
         "format-3-tokens, b8455ccb756299d934defc09af0f7a2cfb866b69b6686063cb760158da13cf81",
         "format-3-waiting-keys, 8e26a65f3065c90ce92229770289c86dbc5ff0a7dad5f7f9f8e350e8bd6130e2",

@@ -1,0 +1,135 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.kernel.order.Survey;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.backup.Salvage;
+import dev.vatline.simulator.Heap;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What is still wanted of {@code abandon}. */
+@Isolated("it weighs the heap")
+class LimitsOfAbandoningTest {
+    interface Hoard extends Remote {
+        Promise<Void> make(int promises);
+    }
+
+    static final class Hoarder extends Durable<Void> implements Hoard {
+        private final Table<Integer, Deferred<Long>> made = table();
+
+        @Override
+        public Promise<Void> make(int promises) {
+            for (int number = 0; number < promises; number++) {
+                made.put(number, newPromise());
+            }
+            return Promise.done();
+        }
+    }
+
+    private final Site site = Site.small();
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVatThatALostKernelMadeCanMoveAgain() {
+        String name = site.nameInShard(0);
+        site.book(name, 2);
+        site.move(name, 1);
+        site.abandonTheSouth();
+
+        assertThat(site.failureOf(site.startMove(name, 0))).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aVatThatTheLossDidNotTouchCanMoveBeforeTheCommandHasFinished() {
+        String name = site.nameInShard(0);
+        site.book(name, 0);
+        site.loseTheSouth();
+        site.tools.runFirstRepairs();
+
+        Promise<?> move = site.startMove(name, 1);
+        site.world.run(Duration.ofMinutes(1));
+
+        assertThat(move.isSettled() && move.succeeded()).as("the vat has moved").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aKeyThatWasNeverUsedIsTaken() {
+        String name = site.nameInShard(0);
+        site.book(name, 0);
+        site.abandonTheSouth();
+        Scope scope = References.handleOf(site.client.frontDesk()).scope();
+        List<Packed> chain = List.of(Packed.of(Values.message("another", List.of(), scope), scope));
+
+        assertThat(site.failureOf(site.client.frontDesk().callOnce(site.nameInShard(2), "new", name, chain)))
+                .isEmpty();
+    }
+
+    /** At this rate three million would take 2 GiB. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSurveyNeedsLittleMemoryForEachWaitingPromise() {
+        int promises = 20_000;
+        Hoard hoard = site.client.create(
+                site.nameInShard(0), Hoard.class, Blueprint.of(Hoarder.class).onKernel(1));
+        site.client.await(hoard.make(promises));
+        site.world.settle();
+        site.abandonTheSouth();
+
+        var weigher = new Weigher();
+        new Salvage(site.world.operator("east"), weigher, 1).survey(false);
+
+        assertThat(weigher.riseBytes / promises).isLessThan(720);
+    }
+
+    /** Weighs the heap whenever the command waits for an answer. */
+    private final class Weigher implements Salvage.Tools {
+        private long leastBytes = Long.MAX_VALUE;
+        long riseBytes;
+
+        @Override
+        public AdminReply await(CompletableFuture<AdminReply> reply) {
+            long bytes = Heap.liveBytes();
+            leastBytes = Math.min(leastBytes, bytes);
+            riseBytes = Math.max(riseBytes, bytes - leastBytes);
+            return site.tools.await(reply);
+        }
+
+        @Override
+        public List<String> relist(List<Integer> heirs) {
+            return site.tools.relist(heirs);
+        }
+
+        @Override
+        public void holdLostKeys(boolean areKeysHeld, boolean areSessionsHeld) {
+            site.tools.holdLostKeys(areKeysHeld, areSessionsHeld);
+        }
+
+        @Override
+        public void pause(Duration time) {
+            site.tools.pause(time);
+        }
+
+        @Override
+        public void repaired(Survey.Findings findings) {
+            site.tools.repaired(findings);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package dev.vatline.simulator.diagnosis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.AuditLog;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
+import dev.vatline.values.directory.AuditRetention;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The ways in which the audit log still loses an entry. */
+class LostAuditEntriesTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(15);
+
+    private final World world = World.plan().start();
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anEntryOutlivesTheKernelThatIsAbandonedWithIt() {
+        forgetKeys(world.client("south"));
+        world.run(A_WHILE);
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        world.run(A_WHILE);
+        var tools = new SimulatedSalvage(world, "east");
+        tools.abandon("south").expect(AdminReply.Done.class);
+        tools.start().run(false);
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::detail).contains("forget keys");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void theEntryOfATokenOutlivesARestore(@TempDir Path folder) {
+        issue("teller");
+
+        World restored = World.plan().restoring(Backups.take(world, folder)).start();
+
+        assertThat(entriesOf(restored)).extracting(AuditLog.Line::subject).contains("teller");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itOutlivesAllOfTheMapsDisksAsTheTokenDoes() {
+        IntStream.range(0, 40).forEach(number -> issue("teller-" + number));
+        world.run(A_WHILE);
+        world.node("east-0")
+                .charter()
+                .keepers()
+                .replicas()
+                .forEach(node -> world.nodes().get(node).destroy());
+        world.heal();
+        world.run(A_WHILE);
+        ask(new AdminRequest.OverrideGate(Charter.KEEPERS));
+        world.run(A_WHILE);
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("teller-0");
+    }
+
+    /** A few large entries stand for about 100,000 small ones. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aHolderCannotPushADeedOutByRepeatingItsKind() {
+        Client client = world.client("east");
+        var reach = Optional.of(List.of("x".repeat((int) (AuditRetention.SHARE_BYTES / 8))));
+        for (int number = 0; number < 9; number++) {
+            world.runUntil(client.frontDesk().deploy("p" + number, new byte[1], Intent.DEPLOY, reach)::isSettled);
+        }
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0");
+    }
+
+    private static void forgetKeys(Client client) {
+        client.await(client.frontDesk().forgetLostKeys());
+    }
+
+    private void issue(String name) {
+        ask(new AdminRequest.Amend(new Amendment.Issue(new Token(name, Tokens.digest(name), Grant.everything(name)))));
+    }
+
+    private void ask(AdminRequest request) {
+        world.await(world.operator("east").ask(request)).expect(AdminReply.Done.class);
+    }
+
+    private static List<AuditLog.Line> entriesOf(World cluster) {
+        return AuditLog.read(new Probe(cluster.operator("east"), cluster::await, (_, _) -> {}), Instant.EPOCH)
+                .entries();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.simulator.diagnosis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.UnfinishedTraces;
+import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.simulator.Shards;
+import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the tools say about where something waits. */
+class MisleadingReportsTest {
+    private final Office office = new Office();
+    private final World world = office.world;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTraceIsUnfinishedWhileItsOneWayCallRestsBehindAParkedTurn() {
+        TraceId trace = new TraceId(1, 2);
+        // She has nothing to answer, so the step throws.
+        office.carol.answerAfter(office.ann.ping());
+        office.pause();
+        office.client.traced("00-" + trace + "-00000000000000ab-01", () -> {
+            office.bob.tell(office.carol, 5);
+            return office.bob;
+        });
+        office.pause();
+
+        var spans = office.ask(new AdminRequest.ReadTrace(trace))
+                .expect(AdminReply.Spans.class)
+                .spans();
+        assertThat(UnfinishedTraces.among(office.probe(), spans))
+                .containsExactly(spans.getFirst().trace());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aBacklogNamesTheKernelWhereItsCallsWait() {
+        Desk near = office.ann.dam();
+        var _ = office.bob.flood(near, 500);
+        office.pause();
+        office.ann.open(office.carol.dam());
+        office.pause();
+
+        assertThat(world.kernel(1).backlogs(1).getFirst().kernel()).isEqualTo(2);
+    }
+
+    @Test
+    void aMoveDoesNotBlameItsTargetForAnOutageOfTheKernelWithItsName() {
+        int shard = 1;
+        int target = 2;
+        String name = IntStream.range(0, 100)
+                .mapToObj(number -> "mover-" + number)
+                .filter(each -> Shards.numberOf(each, world) == shard)
+                .findFirst()
+                .orElseThrow();
+        List<String> failures = new ArrayList<>();
+        for (int millis = 0; millis < 400; millis += 40) {
+            Office other = new Office();
+            other.client.await(other.client.create(
+                    name, Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+            Promise<?> move = other.client.frontDesk().move(Move.to(name, target, Move.Authority.FORCED));
+            other.world.run(Duration.ofMillis(millis));
+            other.world.leaderOf(shard).crash();
+            other.world.run(Duration.ofMinutes(3));
+            other.world.heal();
+            other.world.runUntil(move::isSettled);
+            move.failure().map(Failure::message).ifPresent(failures::add);
+        }
+
+        assertThat(failures).noneMatch(message -> message.contains("kernel " + target + " does not answer"));
+    }
+}
