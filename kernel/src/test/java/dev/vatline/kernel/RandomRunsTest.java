@@ -49,6 +49,15 @@ class RandomRunsTest {
                 .forEach(seed -> passed(Plan.of(seed).withMoves()));
     }
 
+    /** The runs with small caps leave most answers at their homes. */
+    @Test
+    void everyPromiseHoldsAtTheNewestVersion() {
+        LongStream.range(0, SEEDS / 2)
+                .parallel()
+                .mapToObj(seed -> seed % 7 == 0 ? Plan.of(seed).withMoves() : seed % 7 == 1 ? Plan.of(seed).inFineWeather() : Plan.of(seed))
+                .forEach(plan -> passed(plan, RandomRun.atNewestVersion(plan)));
+    }
+
     @Test
     void aConvoyDoesNotHaltInAPlaceThatACycleHasBroken() {
         passed(Plan.of(8_401_875));

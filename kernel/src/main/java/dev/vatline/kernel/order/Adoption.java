@@ -18,7 +18,7 @@ public record Adoption(int self, Handles handles, CLists clists, Transit transit
         if (arrived.isEmpty()) {
             return;
         }
-        List<Copy> copies = transit.collect(arrived);
+        List<Copy> copies = transit.deliver(arrived);
         for (Copy copy : copies) {
             if (copy instanceof Copy.OfObject object) {
                 clists.adopt(holder, object);
@@ -48,8 +48,7 @@ public record Adoption(int self, Handles handles, CLists clists, Transit transit
 
     /** Tells a holder the answer to its own watch, unless it has let the promise go or has heard already. */
     public void tell(long holder, long promise, long ticket, Answer answer) {
-        Entry entry = clists.peek(holder, promise);
-        if (entry == null || !entry.isUnresolved() || entry.ticket != ticket) {
+        if (!awaits(holder, promise, ticket)) {
             transit.discard(answer.copies());
             return;
         }
@@ -58,6 +57,19 @@ public record Adoption(int self, Handles handles, CLists clists, Transit transit
                 && !answer.copies().isEmpty()) {
             loops.look(holder, new long[] {promise});
         }
+    }
+
+    boolean awaits(long holder, long promise, long ticket) {
+        Entry entry = clists.peek(holder, promise);
+        return entry != null && entry.isUnresolved() && entry.ticket == ticket;
+    }
+
+    /** Drops the answer that a place {@link #awaits}. Its count keeps the same answer at the promise's home. */
+    void unwatch(long place, long promise, Answer answer) {
+        Entry entry = clists.use(place, promise);
+        transit.forget(entry.ticket);
+        entry.ticket = Names.NONE;
+        transit.discard(answer.copies());
     }
 
     /**

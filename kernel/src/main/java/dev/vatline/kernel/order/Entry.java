@@ -160,6 +160,11 @@ public final class Entry {
         return outcome == null && Names.isPromise(handle.name);
     }
 
+    /** Whether the promise has settled, and its holder, a place, has left the outcome at its home. See {@link Lookahead}. */
+    boolean isUnwatched() {
+        return isUnresolved() && ticket == Names.NONE;
+    }
+
     void noteDirectCall(Handle value, long position) {
         int away = value.home == Names.maker(value.name) ? 0 : value.home + 1;
         lastDirectCall = Position.of(away, Position.sequence(position));

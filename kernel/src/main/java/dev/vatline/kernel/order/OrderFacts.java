@@ -80,7 +80,7 @@ public final class OrderFacts {
                 entry.handle.name,
                 entry.handle.home,
                 entry.ticket,
-                entry.isUnresolved(),
+                entry.isUnresolved() && !entry.isUnwatched(),
                 entry.handle.weight > 0,
                 entry.sinceMillis,
                 entry.mentions,

@@ -80,7 +80,7 @@ final class PathSurvey {
     }
 
     void entry(int kernel, long holder, Entry entry) {
-        if (entry.isUnresolved()) {
+        if (entry.isUnresolved() && !entry.isUnwatched()) {
             Handle handle = entry.handle;
             Hop path = handle.weight == 0 ? null : new Hop(handle.name, handle.home);
             Wait wait = new Wait(kernel, entry.ticket == handle.name ? holder : Names.NONE, entry.ticket, path);

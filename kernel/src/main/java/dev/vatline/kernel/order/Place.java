@@ -28,6 +28,7 @@ final class Place {
 
     private static final int HAS_RARE_FIELDS = 1;
     private static final int IMPLIES_RESOLVER = 2;
+    private static final int HAS_LOOKAHEAD = 4;
 
     /** Whether only a forwarder knows of it. */
     final boolean isHidden;
@@ -53,6 +54,10 @@ final class Place {
     /** Set once it is resolved to data or a failure. The references in data are in a c-list of the place's own. */
     @Nullable
     Outcome value;
+
+    /** Set if its value came with unresolved promises. Before cluster version 5 a place has none, and follows them all. */
+    @Nullable
+    Lookahead lookahead;
 
     /** The settled promises that it was resolved through. */
     long[] via = Via.NONE;
@@ -142,10 +147,13 @@ final class Place {
                 .optional(halt, Halt::write);
         boolean hasRareFields =
                 cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0 || wasSearched;
-        out.tag((hasRareFields ? HAS_RARE_FIELDS : 0) | (impliesResolver ? IMPLIES_RESOLVER : 0));
+        out.tag((hasRareFields ? HAS_RARE_FIELDS : 0) | (impliesResolver ? IMPLIES_RESOLVER : 0) | (lookahead != null ? HAS_LOOKAHEAD : 0));
         if (hasRareFields) {
             out.name(cancelledTicket).number(tailCalls).number(forwarders);
             out.number(losses).flag(wasSearched);
+        }
+        if (lookahead != null) {
+            lookahead.write(out);
         }
     }
 
@@ -164,7 +172,7 @@ final class Place {
         place.heldBytes = in.number();
         place.convoy = in.count();
         place.halt = in.optional(Halt::read);
-        int flags = in.below(2 * IMPLIES_RESOLVER);
+        int flags = in.below(2 * HAS_LOOKAHEAD);
         place.impliesResolver = (flags & IMPLIES_RESOLVER) != 0;
         if ((flags & HAS_RARE_FIELDS) != 0) {
             place.cancelledTicket = in.name();
@@ -173,6 +181,7 @@ final class Place {
             place.losses = in.count();
             place.wasSearched = in.flag();
         }
+        place.lookahead = (flags & HAS_LOOKAHEAD) != 0 ? Lookahead.read(in) : null;
         return place;
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -193,10 +194,49 @@ public final class Places {
                     adoption.adopt(promise, answer.copies());
                     clists.mention(promise, answer.outcome().references());
                     place.value = answer.outcome();
+                    if (Copy.hasTickets(answer.copies()) && store.version() >= Versions.SECOND) {
+                        place.lookahead = new Lookahead();
+                        place.lookahead.take(answer);
+                    }
                 }
             }
         }
         tend(promise, place);
+    }
+
+    /** Tells a place the answer for a promise that its value leads to, unless its {@link Lookahead} ends there. */
+    void tell(long holder, long promise, long ticket, Answer answer) {
+        Place place = edit(holder);
+        Lookahead ahead = place == null || !adoption.awaits(holder, promise, ticket) ? null : place.lookahead;
+        if (ahead == null) {
+            adoption.tell(holder, promise, ticket, answer);
+            return;
+        }
+        long greatest = Lookahead.greatestIn(answer);
+        // A promise that leads to no other can be in no ring, so any number of those may be left at their homes.
+        boolean isExcess = greatest == Names.NONE
+                && !(answer.outcome() instanceof Outcome.Reference)
+                && Transit.isLeftAtHome(answer, transit.roomBytes() - ahead.bytes);
+        if (isExcess) {
+            adoption.unwatch(holder, promise, answer);
+        } else if (greatest > ahead.greatest && !hasStopped(holder, ahead)) {
+            ahead.stop = promise;
+            ahead.beyond = greatest;
+            adoption.unwatch(holder, promise, answer);
+        } else {
+            ahead.take(answer);
+            adoption.tell(holder, promise, ticket, answer);
+            if (ahead.greatest >= ahead.beyond && hasStopped(holder, ahead)) {
+                transit.watchAgain(holder, clists.use(holder, ahead.stop));
+                ahead.stop = Names.NONE;
+            }
+        }
+    }
+
+    /** The promise at which it stopped may since have come, settled, in another's answer. */
+    private boolean hasStopped(long holder, Lookahead ahead) {
+        Entry entry = ahead.stop == Names.NONE ? null : clists.peek(holder, ahead.stop);
+        return entry != null && entry.isUnwatched();
     }
 
     /**

@@ -66,7 +66,7 @@ public final class Protocol {
         handles = new Handles(store, links, abandonments, aliases, homes, exports);
         clists = new CLists(store, handles);
         lateCharges = new LateCharges(store, settings.caps(), links);
-        transit = new Transit(store, handles, lateCharges);
+        transit = new Transit(store, settings.caps(), handles, lateCharges);
         unseen = new UnseenResults(links, handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, homes, clists, abandonments);

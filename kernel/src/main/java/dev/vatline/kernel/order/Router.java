@@ -31,7 +31,6 @@ public final class Router {
     private final Seams seams;
     private final Exports exports;
     private final Transit transit;
-    private final Adoption adoption;
     private final Retirement retirement;
     private final Places places;
     private final Replies replies;
@@ -63,7 +62,6 @@ public final class Router {
         this.seams = seams;
         this.exports = protocol.exports;
         this.transit = protocol.transit;
-        this.adoption = protocol.adoption;
         this.retirement = protocol.retirement;
         this.places = protocol.places;
         this.replies = protocol.replies;
@@ -271,7 +269,7 @@ public final class Router {
             return;
         }
         if (Names.isPromise(entry.holder())) {
-            adoption.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
+            places.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
         } else {
             tell(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isCertain));
         }

@@ -108,7 +108,7 @@ public record Shortening(
             // The entry lingers until this passes. If it went, a new copy would not know of the calls on the old path.
             entry.noteDirectCall(value, position);
         }
-        boolean isWatchOver = isAnswer && reach == Frame.Reach.WATCH;
+        boolean isWatchOver = (isAnswer || entry.isUnwatched()) && reach == Frame.Reach.WATCH;
         return Position.sequence(
                 isWatchOver ? handles.drop(entry.handle) : handles.close(entry.handle, entry.ticket, reach));
     }

@@ -189,9 +189,9 @@ public final class Survey extends Tally {
         Space.TICKETS.forEach(rows, (key, in) -> {
             admittedTickets.add(key.major());
             switch (Ticket.read(in)) {
-                case Ticket.Loose(Copy.OfPromise copy, long _) -> paths.copy(id, copy);
+                case Ticket.Loose loose -> paths.copy(id, loose.copy());
                 case Ticket.Owned _ -> ownedTickets.put(key.major(), id);
-                case Ticket.Answered _ -> {}
+                case Ticket.Answered _, Ticket.Unwatched _ -> {}
             }
         });
         return links.abandonedBy(id).keySet().equals(abandoned);

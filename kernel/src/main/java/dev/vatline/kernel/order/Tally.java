@@ -56,7 +56,8 @@ public sealed class Tally permits Survey {
         Space.TICKETS.forEach(rows, (key, in) -> {
             tickets.merge(key.major(), -1L, Long::sum);
             switch (Ticket.read(in)) {
-                case Ticket.Loose(Copy.OfPromise copy, long _) -> hold(copy.name(), 1);
+                case Ticket.Loose loose -> hold(loose.copy().name(), 1);
+                case Ticket.Unwatched(long promise) -> hold(promise, 1);
                 case Ticket.Answered(Answer answer) -> carry(answer.copies());
                 case Ticket.Owned _ -> {}
             }
@@ -165,7 +166,7 @@ public sealed class Tally permits Survey {
         mentions.merge(key, (entry.kept > 0 ? 1 : 0) - entry.mentions, Long::sum);
         if (entry.outcome != null) {
             mention(key.major(), Names.NONE, entry.outcome.references());
-        } else if (entry.isUnresolved() && entry.ticket != key.minor() && !abandonedKernels.contains(entry.origin)) {
+        } else if (entry.isUnresolved() && !entry.isUnwatched() && entry.ticket != key.minor() && !abandonedKernels.contains(entry.origin)) {
             tickets.merge(entry.ticket, 1L, Long::sum);
         }
     }

@@ -1,5 +1,9 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.wire.Outcome;
+import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.Caps;
+import dev.vatline.base.Versions;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
@@ -26,38 +30,61 @@ public final class Transit {
     private final Handles handles;
     private final LateCharges lateCharges;
     private final Table<Ticket> tickets;
+    private final long roomBytes;
 
-    Transit(Store store, Handles handles, LateCharges lateCharges) {
+    Transit(Store store, Caps caps, Handles handles, LateCharges lateCharges) {
+        roomBytes = Math.min(Limits.FRAME_BYTES / 2, caps.softBytes());
         this.lateCharges = lateCharges;
         this.store = store;
         this.handles = handles;
         tickets = store.table(Space.TICKETS, Ticket::write, Ticket::read);
     }
 
+    /** The size up to which a waiting call, or a place's value, takes in the answers for its promises. */
+    long roomBytes() {
+        return roomBytes;
+    }
+
+    /** Whether an answer is too large to take in. Word of a loss is always taken, since no home would give it again. */
+    static boolean isLeftAtHome(Answer answer, long roomBytes) {
+        return answer.sizeBytes() > roomBytes
+                && !(answer.outcome() instanceof Outcome.Failure failure && Errors.isLoss(failure));
+    }
+
     /** Gets ready for the answers to the promises in a frame that has just passed. */
     void admit(List<Copy> copies) {
-        admit(copies, Names.NONE);
+        admit(copies, Names.NONE, Ticket.UNLIMITED);
     }
 
     void admit(Call call) {
         long tab = lateCharges.open(call.context().charge());
         if (call.steps().hasTickets()) {
-            call.steps().toList().forEach(parcel -> admit(parcel.copies(), tab));
+            List<Copy> copies = new ArrayList<>();
+            call.steps().toList().forEach(parcel -> copies.addAll(parcel.copies()));
+            boolean isLimited = store.version() >= Versions.SECOND;
+            admit(copies, tab, isLimited ? share(roomBytes - call.steps().sizeBytes(), copies) : Ticket.UNLIMITED);
         }
     }
 
-    private void admit(List<Copy> copies, long tab) {
+    private static long share(long bytes, List<Copy> copies) {
+        return Math.max(0, bytes) / copies.stream().filter(Copy.OfPromise.class::isInstance).count();
+    }
+
+    private void admit(List<Copy> copies, long tab, long shareBytes) {
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i) instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
-                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise, tab));
+                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise, tab, shareBytes));
             }
         }
     }
 
     /** The promises in a loose copy's answer wait in the same call. */
     void admit(long ticket, Answer answer) {
-        if (Copy.hasTickets(answer.copies())) {
-            admit(answer.copies(), tickets.peek(ticket, 0) instanceof Ticket.Loose loose ? loose.tab() : Names.NONE);
+        List<Copy> copies = answer.copies();
+        if (Copy.hasTickets(copies) && tickets.peek(ticket, 0) instanceof Ticket.Loose(Copy _, long tab, long room)) {
+            admit(copies, tab, room == Ticket.UNLIMITED ? room : share(room - answer.sizeBytes(), copies));
+        } else {
+            admit(copies);
         }
     }
 
@@ -67,12 +94,17 @@ public final class Transit {
             case Ticket.Owned owned -> {
                 return owned;
             }
-            case Ticket.Loose(Copy.OfPromise copy, long tab) -> {
+            case Ticket.Loose(Copy.OfPromise copy, long tab, long room) -> {
                 lateCharges.add(tab, ticket, answer.sizeBytes());
-                tickets.put(ticket, 0, new Ticket.Answered(answer));
-                handles.drop(handles.open(Handle.of(copy)));
+                if (isLeftAtHome(answer, room)) {
+                    tickets.put(ticket, 0, new Ticket.Unwatched(copy.name()));
+                    discard(answer.copies());
+                } else {
+                    tickets.put(ticket, 0, new Ticket.Answered(answer));
+                    handles.drop(handles.open(Handle.of(copy)));
+                }
             }
-            case Ticket.Answered _ -> discard(answer.copies());
+            case Ticket.Answered _, Ticket.Unwatched _ -> discard(answer.copies());
             case null -> discard(answer.copies());
         }
         return null;
@@ -124,12 +156,17 @@ public final class Transit {
 
     /** As {@link #forget(Steps)}, for the copies in an answer. */
     public void forget(List<Copy> copies) {
-        var _ = withAnswers(copies);
+        var _ = withAnswers(copies, false);
     }
 
     /** Takes copies out of transit, with each promise that has been answered meanwhile replaced by its answer. */
-    List<Copy> collect(List<Copy> copies) {
-        return steered(withAnswers(copies));
+    private List<Copy> collect(List<Copy> copies) {
+        return steered(withAnswers(copies, false));
+    }
+
+    /** As {@link #collect}, for a holder here that adopts them within this step. Each promise that is left will be answered. */
+    List<Copy> deliver(List<Copy> copies) {
+        return steered(withAnswers(copies, true));
     }
 
     /** No copy leaves a kernel, or enters a c-list, by a lost way if a survey has found another. */
@@ -137,14 +174,19 @@ public final class Transit {
         return handles.steersCopies() ? copies.stream().map(handles::steered).toList() : copies;
     }
 
-    private List<Copy> withAnswers(List<Copy> copies) {
+    private List<Copy> withAnswers(List<Copy> copies, boolean watchesAgain) {
         if (!Copy.hasTickets(copies)) {
             return copies;
         }
         List<Copy> collected = new ArrayList<>(copies);
         for (int i = 0; i < collected.size(); i++) {
-            if (collected.get(i) instanceof Copy.OfPromise promise
-                    && tickets.remove(promise.ticket(), 0) instanceof Ticket.Answered(Answer answer)) {
+            if (!(collected.get(i) instanceof Copy.OfPromise promise)) {
+                continue;
+            }
+            Ticket ticket = tickets.remove(promise.ticket(), 0);
+            if (ticket instanceof Ticket.Unwatched && watchesAgain) {
+                collected.set(i, move(promise, new Carrier(store.kernel(), Position.NONE)));
+            } else if (ticket instanceof Ticket.Answered(Answer answer)) {
                 collected.set(i, new Copy.Settled(promise.name(), answer.via(), answer.outcome()));
                 collected.addAll(answer.copies());
             }
@@ -184,6 +226,15 @@ public final class Transit {
         Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE, false);
         long watch = handles.watchFor(handle, watcher);
         return new Copy.OfPromise(handle.name, handle.home, watch, handle.fence(), ticket, past);
+    }
+
+    /** Asks again for the answer that a place had left at its home. */
+    void watchAgain(long place, Entry entry) {
+        Handle handle = entry.handle;
+        entry.ticket = store.fresh(Names.Kind.RECORD);
+        own(entry.ticket, place, handle.name);
+        Watcher watcher = Watcher.of(store.kernel(), Names.NONE, entry.ticket);
+        handles.emit(handle, Handles.Order.ASIDE, new Frame.Watch(handle.name, false, watcher));
     }
 
     /** Lets go of copies that nobody will adopt. */

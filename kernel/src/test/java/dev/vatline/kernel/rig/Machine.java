@@ -48,6 +48,7 @@ public final class Machine {
 
     private void open() {
         kernel = Kernel.open(id, rows, programs, settings);
+        kernel.raiseVersion(rig.version);
         kernel.observe(new Observer() {
             @Override
             public void connectionCut(String vat) {

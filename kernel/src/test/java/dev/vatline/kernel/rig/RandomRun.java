@@ -82,6 +82,12 @@ public final class RandomRun {
         return played(new RandomRun(plan, 1000, 32 * Settings.DEFAULT.chunkBytes()));
     }
 
+    public static RandomRun atNewestVersion(Plan plan) {
+        RandomRun run = new RandomRun(plan, plan.seed() % 2 == 0 ? 0 : 1000, Settings.DEFAULT.chunkBytes());
+        run.rig.raiseVersion();
+        return played(run);
+    }
+
     private static RandomRun played(RandomRun run) {
         try {
             run.play();

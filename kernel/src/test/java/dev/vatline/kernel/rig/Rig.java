@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
@@ -20,6 +21,8 @@ public final class Rig {
     public final Clock clock = new Clock();
     public final List<Machine> machines = new ArrayList<>();
     public final Network network;
+
+    int version = Versions.OF_RELEASE.oldest();
     final SplittableRandom dice;
     final Settings settings;
 
@@ -95,5 +98,11 @@ public final class Rig {
 
     private long commits() {
         return machines.stream().mapToLong(Machine::commits).sum();
+    }
+
+    /** Raises every kernel to the release's newest cluster version. */
+    public void raiseVersion() {
+        version = Versions.OF_RELEASE.newest();
+        machines.forEach(machine -> machine.use(kernel -> kernel.raiseVersion(version)));
     }
 }
