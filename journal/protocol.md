@@ -71,6 +71,7 @@ instead.
 
 A reference inside a waiting message is a **copy**, and belongs to no c-list. If it is a promise, its **ticket** keeps the
 answer for it. When the message moves to another kernel, the answer goes along, or else a new watch is sent for that kernel.
+An answer for which a call has no room is [left at its home](streams.md), and asked for again.
 
 `Recount` counts every reference again from the rows of all kernels. The simulator calls it.
 

@@ -232,6 +232,19 @@ class StreamsTest {
         assertThat(press.entries()).isLessThan(600);
     }
 
+    @Test
+    @ExpectedToFail(value = "each close comes after its watch has been answered", withExceptions = AssertionError.class)
+    void aFastStreamStopsComingOnceItIsLetGo() {
+        Press press = new Press();
+        press.client.tell(press.reader, "ignore", press.promise(0));
+        for (int link = 0; link < 200; link++) {
+            press.publish(link, 10_000, link + 1);
+            press.script.rig.clock.runFor(20);
+        }
+
+        assertThat(press.script.rig.network.bytes()).isLessThan(100 * 10_000);
+    }
+
     private static Settings withSoftCap(long bytes) {
         return Settings.DEFAULT.with(new Caps(bytes, 1L << 30, 1L << 34, 64 << 10, 1_000_000));
     }
