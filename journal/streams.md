@@ -17,7 +17,9 @@ Only rows change, and so it waits for cluster version 5.
 | A place, for one promise at a time: its *stop* | It has an unresolved promise with a greater name than any that the place has held. |
 
 **No ring.** Values can contain each other, and counts alone would keep their places for ever. A stop leads to a place whose greatest name is strictly greater, whatever forwarders lie between. If other answers raise the holder's greatest name that far, it watches the
-stop again. So some place in each ring follows it all the way round. A kernel's names grow, so a stream that goes on soon brings a greater one. No place holds a call, so calls need no such rule.
+stop again. So some place in each ring follows it all the way round. A kernel's names grow, so a stream that goes on soon brings a greater one. No place with data holds a call, so calls need no such rule.
+
+**Never a failure.** At first those were left at their homes too. One random run in some thousands then leaked: a failed place keeps its undone call, and that call's chain kept the place.
 
 **One stop.** Each answer watches all its promises at once. If each link has the next two, and places stopped at both, a late reader would be sent along every path, and their number grows exponentially.
 
@@ -44,4 +46,5 @@ Each has a test in `StreamsTest` that is expected to fail. Each failed before to
 
 - A vat gives up its count when it is told. So it can pass on a stream only with all that it has heard, and past 32 MiB that call is refused.
 - A place cannot tell a shared, unresolved promise from a ring, if it has the greatest name. It then follows everything: a stream takes n²/2 rows, and a late watcher can get `TooLarge`.
+- Failures are always taken in. So over 32 MiB of them, from thousands of promises, still make a waiting call or an answer too large.
 - A kernel that cannot cancel its watches in time is led along every path. It also goes on getting a stream that it has let go, for as long as links come faster than its close can travel.

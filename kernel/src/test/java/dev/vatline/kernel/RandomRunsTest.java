@@ -54,8 +54,15 @@ class RandomRunsTest {
     void everyPromiseHoldsAtTheNewestVersion() {
         LongStream.range(0, SEEDS / 2)
                 .parallel()
-                .mapToObj(seed -> seed % 7 == 0 ? Plan.of(seed).withMoves() : seed % 7 == 1 ? Plan.of(seed).inFineWeather() : Plan.of(seed))
+                .mapToObj(seed -> seed % 7 == 0
+                        ? Plan.of(seed).withMoves()
+                        : seed % 7 == 1 ? Plan.of(seed).inFineWeather() : Plan.of(seed))
                 .forEach(plan -> passed(plan, RandomRun.atNewestVersion(plan)));
+    }
+
+    @Test
+    void anUndoneCallDoesNotKeepThePlaceThatKeepsIt() {
+        passed(Plan.of(1417), RandomRun.atNewestVersion(Plan.of(1417)));
     }
 
     @Test

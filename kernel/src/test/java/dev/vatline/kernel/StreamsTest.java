@@ -1,18 +1,16 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Act;
-import dev.vatline.kernel.rig.Leftovers;
-import dev.vatline.kernel.rig.Play;
-import dev.vatline.kernel.rig.Caller;
-import dev.vatline.kernel.rig.Script;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Leftovers;
+import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,7 +21,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises whose values hold further promises, and readers that come late. */
 class StreamsTest {
@@ -111,7 +111,10 @@ class StreamsTest {
         void assertRead(int count) {
             script.rig.clock.runFor(60_000);
             script.settle();
-            assertThat(read.values().stream().filter(Outcome.Data.class::isInstance).count()).isEqualTo(count);
+            assertThat(read.values().stream()
+                            .filter(Outcome.Data.class::isInstance)
+                            .count())
+                    .isEqualTo(count);
             script.finish();
         }
 
@@ -156,7 +159,8 @@ class StreamsTest {
         press.script.settle();
         press.script.rig.network.freeze(0, 2, 20_000);
         for (int link = 0; link < promises; link += each) {
-            press.publish(link, 100, IntStream.of(link + 1, link + each).distinct().toArray());
+            press.publish(
+                    link, 100, IntStream.of(link + 1, link + each).distinct().toArray());
             for (int item = link + 1; item < link + each; item++) {
                 press.publish(item, 100, IntStream.range(item + 1, link + each).toArray());
             }
@@ -192,12 +196,16 @@ class StreamsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a vat passes on all that it has been told in one frame", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a vat passes on all that it has been told in one frame",
+            withExceptions = AssertionError.class)
     void aVatPassesOnAStreamThatGrewWhileItWasKept() {
         Press press = new Press();
         long broker = press.script.vat("broker", 1);
         Act.MakePromise dam = press.client.makePromise();
-        press.script.on("keep", play -> play.await(play.argument(0), value("offer " + PAGES, play.argument(1), play.argument(2))));
+        press.script.on(
+                "keep",
+                play -> play.await(play.argument(0), value("offer " + PAGES, play.argument(1), play.argument(2))));
         press.client.tell(broker, "keep", dam.promise(), press.reader, press.promise(0));
         press.publishPages(true);
         press.script.settle();
@@ -245,6 +253,22 @@ class StreamsTest {
         assertThat(press.script.rig.network.bytes()).isLessThan(100 * 10_000);
     }
 
+    @Test
+    @ExpectedToFail(value = "a failure is never left at its home", withExceptions = AssertionError.class)
+    void failuresDoNotMakeAWaitingCallOutgrowItsFrame() {
+        Press press = new Press();
+        Act.MakePromise dam = press.client.makePromise();
+        long[] promises = IntStream.range(0, 9000).mapToLong(press::promise).toArray();
+        press.client.tell(dam.promise(), "take", promises);
+        Outcome failure = new Outcome.Failure(Outcome.Certainty.THREW, "Refusal", "x".repeat(4000), "test");
+        press.made.forEach(pair -> press.client.send(new Act.Resolve(pair.resolver(), failure)));
+        press.script.settle();
+        press.client.resolve(dam, press.reader);
+        press.script.rig.clock.runFor(60_000);
+
+        assertThat(press.script.seen).containsExactly("take");
+    }
+
     private static Settings withSoftCap(long bytes) {
         return Settings.DEFAULT.with(new Caps(bytes, 1L << 30, 1L << 34, 64 << 10, 1_000_000));
     }
@@ -262,7 +286,8 @@ class StreamsTest {
     private static void readRandomGraph(Random dice) {
         Press press = new Press(withSoftCap(dice.nextBoolean() ? 2_000 : 1 << 26));
         Script script = press.script;
-        long[] vats = IntStream.range(0, 3).mapToLong(id -> script.vat("v" + id, id)).toArray();
+        long[] vats =
+                IntStream.range(0, 3).mapToLong(id -> script.vat("v" + id, id)).toArray();
         int count = dice.nextInt(2, 9);
         IntStream.range(0, count).forEach(_ -> press.made.add(press.makeIn(vats[dice.nextInt(3)])));
         List<Integer> order = new ArrayList<>(IntStream.range(0, count).boxed().toList());
@@ -282,7 +307,8 @@ class StreamsTest {
                 last = press.makeIn(vats[dice.nextInt(3)]);
                 press.client.resolve(press.made.get(number), last.promise());
             }
-            press.client.send(new Act.Resolve(last.resolver(), new Outcome.Data(padded("", dice.nextInt(100, 900), inner))));
+            press.client.send(
+                    new Act.Resolve(last.resolver(), new Outcome.Data(padded("", dice.nextInt(100, 900), inner))));
             switch (dice.nextInt(4)) {
                 case 0 -> script.rig.machines.get(dice.nextInt(1, 3)).crash(10);
                 case 1 -> script.rig.network.freeze(dice.nextInt(3), dice.nextInt(3), dice.nextInt(500));

@@ -147,7 +147,9 @@ final class Place {
                 .optional(halt, Halt::write);
         boolean hasRareFields =
                 cancelledTicket != Names.NONE || tailCalls > 0 || forwarders > 0 || losses > 0 || wasSearched;
-        out.tag((hasRareFields ? HAS_RARE_FIELDS : 0) | (impliesResolver ? IMPLIES_RESOLVER : 0) | (lookahead != null ? HAS_LOOKAHEAD : 0));
+        out.tag((hasRareFields ? HAS_RARE_FIELDS : 0)
+                | (impliesResolver ? IMPLIES_RESOLVER : 0)
+                | (lookahead != null ? HAS_LOOKAHEAD : 0));
         if (hasRareFields) {
             out.name(cancelledTicket).number(tailCalls).number(forwarders);
             out.number(losses).flag(wasSearched);

@@ -166,7 +166,10 @@ public sealed class Tally permits Survey {
         mentions.merge(key, (entry.kept > 0 ? 1 : 0) - entry.mentions, Long::sum);
         if (entry.outcome != null) {
             mention(key.major(), Names.NONE, entry.outcome.references());
-        } else if (entry.isUnresolved() && !entry.isUnwatched() && entry.ticket != key.minor() && !abandonedKernels.contains(entry.origin)) {
+        } else if (entry.isUnresolved()
+                && !entry.isUnwatched()
+                && entry.ticket != key.minor()
+                && !abandonedKernels.contains(entry.origin)) {
             tickets.merge(entry.ticket, 1L, Long::sum);
         }
     }

@@ -28,8 +28,8 @@ sealed interface Ticket {
 
     default void write(Encoder out) {
         switch (this) {
-            case Loose(Copy.OfPromise copy, long tab, long roomBytes) when roomBytes != UNLIMITED ->
-                copy.write(out.tag(4).name(tab).number(roomBytes));
+            case Loose(Copy.OfPromise copy, long tab, long roomBytes)
+            when roomBytes != UNLIMITED -> copy.write(out.tag(4).name(tab).number(roomBytes));
             case Unwatched(long promise) -> out.tag(5).name(promise);
             case Loose(Copy.OfPromise copy, long tab, long _) ->
                 copy.write(tab == Names.NONE ? out.tag(0) : out.tag(3).name(tab));

@@ -1,11 +1,9 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.wire.Outcome;
-import dev.vatline.kernel.stream.Position;
-import dev.vatline.kernel.Caps;
-import dev.vatline.base.Versions;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -19,7 +17,9 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +45,12 @@ public final class Transit {
         return roomBytes;
     }
 
-    /** Whether an answer is too large to take in. Word of a loss is always taken, since no home would give it again. */
+    /**
+     * Whether an answer is too large to take in. A failure is always taken. No home would tell of a loss again, and a failed
+     * place may keep an undone call, which must not keep that place in turn.
+     */
     static boolean isLeftAtHome(Answer answer, long roomBytes) {
-        return answer.sizeBytes() > roomBytes
-                && !(answer.outcome() instanceof Outcome.Failure failure && Errors.isLoss(failure));
+        return answer.sizeBytes() > roomBytes && !(answer.outcome() instanceof Outcome.Failure);
     }
 
     /** Gets ready for the answers to the promises in a frame that has just passed. */
@@ -67,7 +69,8 @@ public final class Transit {
     }
 
     private static long share(long bytes, List<Copy> copies) {
-        return Math.max(0, bytes) / copies.stream().filter(Copy.OfPromise.class::isInstance).count();
+        return Math.max(0, bytes)
+                / copies.stream().filter(Copy.OfPromise.class::isInstance).count();
     }
 
     private void admit(List<Copy> copies, long tab, long shareBytes) {
