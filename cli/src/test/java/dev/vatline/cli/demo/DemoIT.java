@@ -6,7 +6,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +26,7 @@ class DemoIT {
 
     @Test
     void tellsTheWholeStoryAndLeavesNothingRunning() throws Exception {
-        start("--chains", "2");
+        List<ProcessHandle> nodes = start("--chains", "2");
         String output = readUntil("The cluster is stopped");
 
         assertThat(demo.waitFor()).as(output).isZero();
@@ -44,12 +43,12 @@ class DemoIT {
                         "ok  money is conserved",
                         "ok  entries in the promise tables of all kernels: 0")
                 .containsPattern("median +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms");
-        assertNodesHaveGone(output);
+        assertThat(nodes).as(output).hasSize(9).noneMatch(ProcessHandle::isAlive);
     }
 
     @Test
     void stopsItsNodesWhenItIsInterrupted() throws Exception {
-        start();
+        List<ProcessHandle> nodes = start();
         String output = readUntil("Ten-hop chains");
 
         // The JVM treats this as it does Ctrl-C, which a process started in the background may be set to ignore.
@@ -58,13 +57,15 @@ class DemoIT {
         String rest = readUntil("The cluster is stopped");
         assertThat(demo.waitFor()).isNotZero();
         assertThat(rest).doesNotContain("Exception", "wrong answer", "checks passed");
-        assertNodesHaveGone(output);
+        assertThat(nodes).as(output).hasSize(9).noneMatch(ProcessHandle::isAlive);
     }
 
-    private void start(String... options) throws IOException {
+    private List<ProcessHandle> start(String... options) throws IOException {
         List<String> command = new ArrayList<>(List.of(System.getProperty("vatline.launcher"), "demo"));
         command.addAll(List.of(options));
         demo = new ProcessBuilder(command).redirectErrorStream(true).start();
+        // A handle knows when its process began. A bare id can be given to another once the demo has killed a node.
+        return NODE.matcher(readUntil("Serving after")).results().map(found -> ProcessHandle.of(Long.parseLong(found.group(1))).orElseThrow()).toList();
     }
 
     private String readUntil(String text) throws IOException {
@@ -74,12 +75,5 @@ class DemoIT {
             output.append(line).append('\n');
         }
         return output.toString();
-    }
-
-    private static void assertNodesHaveGone(String output) {
-        assertThat(NODE.matcher(output).results().map(found -> ProcessHandle.of(Long.parseLong(found.group(1)))))
-                .as(output)
-                .hasSize(9)
-                .allMatch(Optional::isEmpty);
     }
 }
