@@ -65,7 +65,10 @@ class DemoIT {
         command.addAll(List.of(options));
         demo = new ProcessBuilder(command).redirectErrorStream(true).start();
         // A handle knows when its process began. A bare id can be given to another once the demo has killed a node.
-        return NODE.matcher(readUntil("Serving after")).results().map(found -> ProcessHandle.of(Long.parseLong(found.group(1))).orElseThrow()).toList();
+        return NODE.matcher(readUntil("Serving after"))
+                .results()
+                .map(found -> ProcessHandle.of(Long.parseLong(found.group(1))).orElseThrow())
+                .toList();
     }
 
     private String readUntil(String text) throws IOException {

@@ -26,12 +26,14 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
@@ -425,6 +427,8 @@ final class CodeReach {
                 ancestry(access.owner().asInternalName())
                         .forEach(owner -> called.add(
                                 new Method(owner, CLASS_INIT_NAME, access.name().stringValue())));
+            } else if (instruction instanceof NewObjectInstruction made && !lineage.isEmpty()) {
+                called.addAll(callableFromOutside(made.className().asInternalName()));
             } else if (instruction instanceof InvokeDynamicInstruction lambda) {
                 for (ConstantDesc argument : lambda.bootstrapArgs()) {
                     if (argument instanceof DirectMethodHandleDesc body) {
@@ -435,6 +439,32 @@ final class CodeReach {
             }
         }
         return called;
+    }
+
+    /** A call through a type that is not the program's cannot be followed, so making such an object counts as running it, as with a lambda. */
+    private List<Method> callableFromOutside(String made) {
+        if (!classes.containsKey(made) || isDurable(made)) {
+            return List.of();
+        }
+        List<ClassModel> levels = ancestry(made).stream()
+                .map(name -> Objects.requireNonNull(classes.get(name)))
+                .toList();
+        boolean hasOutsideType = !Set.of("java/lang/Object", "java/lang/Record").contains(parentOutside(made))
+                || levels.stream()
+                        .flatMap(level -> level.interfaces().stream())
+                        .anyMatch(type -> !classes.containsKey(type.asInternalName()));
+        return levels.stream()
+                .filter(_ -> hasOutsideType)
+                .flatMap(level -> level.methods().stream()
+                        .filter(method -> method.flags().has(AccessFlag.PUBLIC)
+                                || method.flags().has(AccessFlag.PROTECTED))
+                        .filter(method -> !method.flags().has(AccessFlag.STATIC)
+                                && !method.methodName().equalsString(INIT_NAME))
+                        .map(method -> new Method(
+                                level.thisClass().asInternalName(),
+                                method.methodName().stringValue(),
+                                method.methodType().stringValue())))
+                .toList();
     }
 
     /** Where to look for a call's method, for each class that could receive it. A reference's call is only a message. */

@@ -73,33 +73,49 @@ final class FieldEffects {
 
     private final CodeReach code;
     private final Class<?> type;
+    private final boolean countsLoops;
     private final Map<Call, Summary> summaries = new HashMap<>();
     private final Set<String> setUnasked = new HashSet<>();
     private int depth;
 
-    private FieldEffects(CodeReach code, Class<?> type) {
+    private FieldEffects(CodeReach code, Class<?> type, boolean countsLoops) {
+        this.countsLoops = countsLoops;
         this.code = code;
         this.type = type;
     }
 
-    /** Whether a migration assigns or fills a field on every path. It may fill it once for each of some items. */
+    /**
+     * Whether a migration assigns or fills a field on every path. A loop may have no round, so it counts only if a constructor
+     * may leave the field empty too.
+     */
     static Predicate<Field> givenBy(Migrator migration, CodeReach code, Class<?> type) {
-        Set<String> facts = new FieldEffects(code, type).of(Method.of(migration.method()), List.of(THE_OBJECT)).facts;
+        Method method = Method.of(migration.method());
+        FieldEffects certain = new FieldEffects(code, type, false);
+        Set<String> facts = new HashSet<>(new FieldEffects(code, type, true).of(method, List.of(THE_OBJECT)).facts);
+        facts.removeAll(certain.ofAllConstructors());
+        facts.addAll(certain.of(method, List.of(THE_OBJECT)).facts);
         return field -> facts.contains(FILLED + field.getName())
                 || (field.getType() != Table.class && facts.contains(ASSIGNED + field.getName()));
     }
 
     /** The fields to which a constructor may assign something that is neither empty nor made from its parameters. */
     static Set<String> setWithoutParameters(CodeReach code, Class<?> type) {
-        FieldEffects effects = new FieldEffects(code, type);
+        FieldEffects effects = new FieldEffects(code, type, true);
+        var _ = effects.ofAllConstructors();
+        return effects.setUnasked;
+    }
+
+    /** The facts that hold after any of them. */
+    private Set<String> ofAllConstructors() {
+        List<Set<String>> facts = new ArrayList<>();
         for (Method constructor : code.methodsOf(SourceLines.nameOf(type), ConstantDescs.INIT_NAME::equals)) {
             int slots = StackEffect.slotsOf(
                     MethodTypeDesc.ofDescriptor(constructor.descriptor()).parameterList());
             List<Set<Source>> arguments = new ArrayList<>(Collections.nCopies(slots, GIVEN));
             arguments.addFirst(THE_OBJECT);
-            var _ = effects.of(constructor, arguments);
+            facts.add(of(constructor, arguments).facts);
         }
-        return effects.setUnasked;
+        return facts.stream().reduce(Interpreter::common).orElse(Set.of());
     }
 
     private Summary of(Method method, List<Set<Source>> arguments) {
@@ -130,7 +146,7 @@ final class FieldEffects {
         Summary summarize(List<Set<Source>> arguments) {
             Map<Integer, Set<String>> granted = Map.of();
             run(arguments, granted);
-            while (!filledByLoops().equals(granted)) {
+            while (countsLoops && !filledByLoops().equals(granted)) {
                 granted = filledByLoops();
                 run(arguments, granted);
             }
@@ -215,10 +231,10 @@ final class FieldEffects {
                     .orElse(NOTHING);
         }
 
-        private static Summary outside(String callee, Set<Source> first, List<Set<Source>> operands) {
+        private Summary outside(String callee, Set<Source> first, List<Set<Source>> operands) {
             if (callee.startsWith("java/") && callee.endsWith(".forEach") && operands.size() == 2) {
                 Set<Source> function = operands.getLast();
-                return function.stream().allMatch(source -> source.kind == Kind.FILLER)
+                return countsLoops && function.stream().allMatch(source -> source.kind == Kind.FILLER)
                         ? new Summary(
                                 function.stream()
                                         .map(source -> FILLED + source.field)

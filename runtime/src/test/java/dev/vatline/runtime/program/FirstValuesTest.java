@@ -112,6 +112,9 @@ class FirstValuesTest {
             long n = now().getNano();                            | try { n = 7 / early; } catch (RuntimeException e) {}
             long n = 0; A() { n++; }                             | early++;
             final Map<Long, Long> n = new HashMap<>(); A() { n.put(1L, 1L); } | early += n.size();
+            final Map<Long, Long> n = new HashMap<>(); A() { n.put(1L, 1L); } | Map.<Long, Long>of().forEach(n::put);
+            final Map<Long, Long> n = new HashMap<>(); A() { n.put(1L, 1L); } | for (long i = 0; i < early; i++) n.put(i, i);
+            final Map<Long, Long> n = new HashMap<>(); A() { Runnable r = new Runnable() { public void run() { n.put(1L, 1L); } }; r.run(); } | early++;
             """)
     void aMigrationThatLeavesItUnsetIsRefusedUnlessThatIsMeant(String members, String body) {
         String next = members + MIGRATION.replace("old) {}", "old) { " + body + " }");
@@ -139,6 +142,22 @@ class FirstValuesTest {
         assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n"))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for (long x : List.of(1L)) n.put(x, 5L);",
+                "Map.of(1L, 5L).forEach(n::put);",
+                "List.of(1L).forEach(x -> n.update(x, _ -> 5L));"
+            })
+    void aLoopCanFillWhatTheConstructorFillsInALoop(String body) {
+        String members = "Table<Long, Long> n = table(); A(Map<Long, Long> given) { given.forEach(n::put); }";
+
+        assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n.get(1L)"))
+                .isEmpty();
+        assertThat(upgrade(members + MIGRATION)).as("and goes on doing").endsWith("--vouch empty:app.A.n");
+        assertThat(app.run("")).isEqualTo("5");
     }
 
     @Test
@@ -344,9 +363,8 @@ class FirstValuesTest {
             Optional.<Long>empty().ifPresent(x -> n.put(x, x));   |
             n.put(1L, 5L);                                        | 5
             fill(n);                                              | 5
-            for (long x : List.of(1L)) n.put(x, 5L);              | 5
-            Map.of(1L, 5L).forEach(n::put);                       | 5
-            List.of(1L).forEach(x -> n.update(x, _ -> 5L));       | 5
+            for (long x : List.<Long>of()) n.put(x, 5L);          |
+            Map.<Long, Long>of().forEach(n::put);                 |
             """)
     void aTableThatTheConstructorFillsNeedsAMigrationThatDoes(String body, String first) {
         String members =
