@@ -7,7 +7,7 @@
 **Cause.** A fingerprint knew a reference by its object, and each lookup of a service makes a new one.
 
 **Fix.** The client remembers what it asked the directory for, and a lane counts by the names of its service and itself. Such a fingerprint is never exact, so a mismatch is `UNKNOWN`, also with a key that 0.4.0 saved.
-The directory's answer does not say whether it is a vat. So the first keyed request that uses it looks the name up again, which costs one round trip to the directory and needs no new message.
+The directory's answer does not say whether it is a vat. So the client [looks each name up twice](once-waited-for-the-directory.md), which needs no new message.
 
 One lasting object for each lane would have needed a row for every lane that was ever named, and a refusal would have broken it for all its holders. Counting vats by name too would have told a vat that was looked up from the same vat in a result.
 

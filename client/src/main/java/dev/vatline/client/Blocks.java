@@ -61,9 +61,6 @@ final class Blocks {
                 discard(draft.steps.subList(start, draft.steps.size()));
             }
         }
-        if (key != null) {
-            Lookup.usedBy(draft).forEach(lookup -> lookup.askAgain(scope));
-        }
         if (outer == null && !draft.steps.isEmpty()) {
             send(draft, kept);
         }

@@ -89,12 +89,12 @@ public final class Client implements Directory, AutoCloseable {
 
     @Override
     public <T extends Remote> T lookup(String name, Class<T> type) {
-        return new Lookup(name, "").gave(directory.lookup(name, type), session.scope);
+        return new Lookup(name, "").ask(() -> directory.lookup(name, type), session.scope);
     }
 
     @Override
     public <T extends Remote> T service(String name, Class<T> type, String lane) {
-        return new Lookup(name, lane).gave(directory.service(name, type, lane), session.scope);
+        return new Lookup(name, lane).ask(() -> directory.service(name, type, lane), session.scope);
     }
 
     @Override

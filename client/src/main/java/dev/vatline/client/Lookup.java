@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Fingerprint;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,25 @@ final class Lookup {
                 .flatMap(held -> Stream.ofNullable(held.lookup));
     }
 
-    <R extends Remote> R gave(R reference, ClientScope scope) {
-        held(reference, scope).answers(this);
+    /**
+     * Both questions go at once, since the directory may be out of reach by the time of a keyed request. The program's own goes
+     * last, so that nothing is left to wait for once it has a vat. A result that stays in its block needs only one.
+     */
+    <R extends Remote> R ask(Supplier<R> question, ClientScope scope) {
+        Draft block = scope.caller().block;
+        if (block == null) {
+            askAgain(question, scope);
+        }
+        R reference = question.get();
+        Held answer = held(reference, scope);
+        answer.answers(this);
+        if (block != null) {
+            block.runAfterBlock(() -> {
+                if (!answer.isUnkept() && !ClientFailures.BLOCK_THREW.equals(answer.outcome())) {
+                    askAgain(question, scope);
+                }
+            });
+        }
         return reference;
     }
 
@@ -57,21 +75,9 @@ final class Lookup {
         }
     }
 
-    /** Outside any block. Threads that race here may each ask. */
-    void askAgain(ClientScope scope) {
-        if (second != null) {
-            return;
-        }
-        Held again = held(
-                "".equals(lane)
-                        ? scope.directory().lookup(name, Remote.class)
-                        : scope.directory().service(name, Remote.class, lane),
-                scope);
-        synchronized (this) {
-            if (second == null) {
-                second = again;
-            }
-        }
+    private void askAgain(Supplier<? extends Remote> question, ClientScope scope) {
+        Held again = held(question.get(), scope);
+        second = again;
         var _ = again.whenSettled().thenRun(() -> {
             var _ = scope.outcome(again);
             scope.intake.submit(new Work.Release(again));

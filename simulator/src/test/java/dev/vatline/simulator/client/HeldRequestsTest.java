@@ -67,9 +67,6 @@ class HeldRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it looks the name up again, to learn whether it is a service",
-            withExceptions = AssertionError.class)
     void itDoesNotWaitForTheDirectoryOnceItsVatHasBeenFound() {
         upTo(12).forEach(number -> desk(operator, "near-" + number, 0));
         var desks = upTo(12).stream()
